@@ -8,9 +8,8 @@
 **Cause.** SQLite drops a savepoint before it lets FTS5 write what it has kept back. If that needs a page that can't be had, `RELEASE` is busy, and the transaction stays open without the savepoint.
 The driver rolls back to it, and throws that error in place of the first. Where savepoints share a name, each level takes the next one's, and only the outermost finds none.
 
-**Still open, rank 3.** No fix has been tried. An I/O error would end the transaction, but drivers would not retry that either. To make the savepoint again would ask FTS5 to write once more,
-and from its source a newer FTS5 gives the first error again until a rollback. An empty transaction in its place would lack the outer savepoints.
+**Fix.** That transaction can't commit any more, so it is ended before the `ROLLBACK TO`, which is then given an empty one like any late rollback. Making the savepoint again would have FTS5 flush, and fail, again.
 
-**Test.** That script, which is expected to fail.
+**Test.** `endings::a_savepoint_can_be_rolled_back_to_after_its_release_was_busy`.
 
 **Cost.** None.

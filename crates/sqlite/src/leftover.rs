@@ -24,6 +24,8 @@ pub struct Leftover {
     first_reader: Option<u64>,
     /// Whether the write that is ending has committed, be it with nothing to save.
     has_committed: bool,
+    /// Whether the connection has an R-tree and another database.
+    is_beside_r_tree: bool,
     pub is_suspected: bool,
     /// Whether a write has ended where SQLite could not be made to let go, as inside an SQL function.
     pub is_due: bool,
@@ -61,6 +63,23 @@ impl Leftover {
             // A rollback leaves no cursor on a page, so the next use of any but page 1 will come to the file.
             host.release_memory();
         }
+    }
+
+    /// Statements have gone unheard on a snapshot that was only read. One may have been such a write to another database.
+    pub fn note_unheard_spell(&mut self, host: &Host) {
+        let holds_it =
+            |it: Statement<'_>| it.is_waiting_query() && it.sql().map(sql::fingerprint) == self.first_reader;
+        self.is_suspected |= self.is_beside_r_tree && !host.running().any(holds_it);
+    }
+
+    /// A statement has ended on such a snapshot. Says whether a write to an R-tree could follow, so that SQLite must ask
+    /// before it uses any page.
+    pub fn note_end(&mut self, host: &Host) -> bool {
+        let is_r_trees =
+            |it: Statement<'_>| it.sql().is_some_and(|it| it.ends_with(b"_node' VALUES(?1, ?2)"));
+        self.is_beside_r_tree =
+            self.is_beside_r_tree || host.others().next().is_some() && host.prepared().any(is_r_trees);
+        self.is_beside_r_tree
     }
 
     /// Fails if the snapshot must not be used.

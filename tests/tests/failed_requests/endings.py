@@ -65,6 +65,16 @@ def an_unheard_commit_fails_in_plain_mode_too():
     in_plain_mode("an_unheard_commit_fails_after_a_late_rollback_to_a_savepoint")
 
 
+def an_unheard_rollback_by_a_temporary_r_tree_leaves_no_stale_row():
+    def fail(db, _):
+        db.executescript("CREATE VIRTUAL TABLE temp.own USING rtree(id, low, high); INSERT INTO own VALUES (1, 1, 2)")
+        assert failure_of(db, "BEGIN", cases.COUNT) == 0
+        db.set_trace_callback(len)
+        assert failure_of(db, "UPDATE OR ROLLBACK own SET low = 9") and not db.in_transaction
+
+    cases.check_nothing_is_left(fail, questions=[cases.COUNT], may_be_busy=True)
+
+
 def an_interrupted_commit_does_not_fail_the_next_query():
     template = scenarios.in_memory("CREATE VIRTUAL TABLE notes USING fts5(body)")
     for deadline in range(1, 40):

@@ -149,6 +149,7 @@ cases! {
     an_unheard_commit_fails_after_a_busy_statement_has_undone_the_transaction,
     an_unheard_commit_fails_after_a_late_rollback_to_a_savepoint,
     an_unheard_commit_fails_in_plain_mode_too,
+    an_unheard_rollback_by_a_temporary_r_tree_leaves_no_stale_row,
     an_interrupted_commit_does_not_fail_the_next_query,
     an_interrupted_commit_that_loses_in_plain_mode_does_not_outwait_its_busy_handler,
 }

@@ -120,7 +120,7 @@ fn a_temporary_database_that_is_not_used_does_not_end_validation_by_rows() {
     let before = db.stat("row_statements");
     (0..40).for_each(|_| db.run(&format!("BEGIN IMMEDIATE; {ADD}; COMMIT")));
     assert_eq!(db.stat("row_statements") - before, 40);
-    db.run(&format!("{ADD}; INSERT INTO notes VALUES (1); ROLLBACK"));
+    db.run(&format!("BEGIN IMMEDIATE; {ADD}; INSERT INTO notes VALUES (1); ROLLBACK"));
     db.run(&format!("BEGIN IMMEDIATE; INSERT INTO notes VALUES (2); {ADD}; COMMIT"));
     db.run("BEGIN IMMEDIATE; INSERT INTO notes VALUES (4); COMMIT");
     assert_eq!((count(&db), db.number("SELECT sum(n) FROM notes")), (41, 6));

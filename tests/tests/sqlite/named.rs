@@ -5,6 +5,7 @@ use std::time::Duration;
 use pagefold_tests::{Pagefold, Sql, code, connect};
 use rusqlite::Connection;
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_READONLY};
+use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
 use crate::{count, why};
 
@@ -58,4 +59,28 @@ fn a_readonly_transaction_waits_for_nobody_and_cannot_write() {
     assert_eq!(count(&db), 0);
     db.run(&format!("COMMIT; {ADD}"));
     assert_eq!(count(&rival), 3);
+}
+
+#[test]
+fn a_name_holds_though_a_trace_callback_is_set_just_before_or_inside_its_transaction() {
+    for is_inside in [false, true] {
+        let (_pagefold, mut db, rival) = with_rival("many");
+        let begin = |db: &mut Connection, sql: &str| {
+            let retrace = |db: &mut Connection| {
+                db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap()
+            };
+            (!is_inside).then(|| retrace(db));
+            db.prepare_cached(sql).unwrap().execute([]).unwrap();
+            count(db);
+            is_inside.then(|| retrace(db));
+        };
+        begin(&mut db, "BEGIN TRANSACTION readonly");
+        assert_eq!(code(db.execute_batch(ADD)), SQLITE_READONLY);
+        db.run("COMMIT");
+        begin(&mut db, "BEGIN");
+        db.run(&format!("{ADD}; COMMIT"));
+        begin(&mut db, "BEGIN TRANSACTION locked");
+        assert_eq!(code(rival.execute_batch(ADD)), SQLITE_BUSY);
+        db.run(&format!("{ADD}; COMMIT"));
+    }
 }

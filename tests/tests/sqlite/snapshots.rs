@@ -1,9 +1,9 @@
 //! Opening the past, and the pragmas that say where a connection is.
 
-use pagefold_tests::{Pagefold, Sql, code, connect};
+use pagefold_tests::{Pagefold, Sql, code, connect, is_busy};
+use rusqlite::TransactionState;
 use rusqlite::ffi::SQLITE_READONLY;
 use rusqlite::trace::{TraceEvent, TraceEventCodes};
-use rusqlite::{Connection, TransactionState};
 
 use crate::{add, count, counter, why};
 
@@ -72,30 +72,21 @@ fn a_failed_write_to_an_r_tree_leaves_no_snapshot_for_the_next_statement() {
     }
 }
 
-/// The known violation of promise 3. If this fails because an answer is fresh, docs/promises.md can say less.
 #[test]
-fn a_snapshot_that_is_kept_unseen_is_reported_by_sqlite_and_lasts_one_statement_as_in_wal_mode() {
-    let (pagefold, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
-    let local = || {
-        let db = Connection::open(folder.path().join("file")).unwrap();
-        db.text("PRAGMA journal_mode = WAL");
-        db
-    };
-    for (mut db, other) in [(local(), local()), (pagefold.open("db"), pagefold.open("db"))] {
-        db.run("CREATE TABLE t(n); INSERT INTO t VALUES (0)");
-        db.run(
-            "CREATE VIRTUAL TABLE temp.zones USING rtree(id, west, east); INSERT INTO zones VALUES (1, 1, 2)",
-        );
-        db.run("BEGIN; SELECT n FROM t");
-        db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
-        db.execute_batch("UPDATE OR ROLLBACK zones SET west = 9").unwrap_err();
-        assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::Read));
+fn a_snapshot_that_is_kept_unseen_gives_no_row_and_lasts_one_statement() {
+    let pagefold = Pagefold::serve();
+    let (mut db, other) = (pagefold.open("db"), pagefold.open("db"));
+    db.run("CREATE TABLE t(n); INSERT INTO t VALUES (0)");
+    db.run("CREATE VIRTUAL TABLE temp.zones USING rtree(id, west, east); INSERT INTO zones VALUES (1, 1, 2)");
+    db.run("BEGIN; SELECT n FROM t");
+    db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+    db.execute_batch("UPDATE OR ROLLBACK zones SET west = 9").unwrap_err();
+    assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::Read));
 
-        other.run("UPDATE t SET n = 1");
-        assert_eq!(db.number("SELECT n FROM t"), 0);
-        assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::None));
-        assert_eq!(db.number("SELECT n FROM t"), 1);
-    }
+    other.run("UPDATE t SET n = 1");
+    assert!(db.execute_batch("SELECT n FROM t").is_err_and(|it| is_busy(&it)));
+    assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::None));
+    assert_eq!(db.number("SELECT n FROM t"), 1);
 }
 
 #[test]

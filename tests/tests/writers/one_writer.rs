@@ -312,7 +312,7 @@ fn a_holder_that_was_frozen_works_on_only_if_it_can_have_the_lock_back() {
         assert_eq!(String::from_utf8_lossy(&said.stdout).contains("sent"), goes_on, "{other}: {said:?}");
         assert_eq!(String::from_utf8_lossy(&said.stderr).contains("locked (5)"), !goes_on, "{said:?}");
     }
-    assert_eq!(pagefold.open("db").number("SELECT count(*) FROM letters"), 1);
+    assert_eq!(pagefold.open("db").number("SELECT count(*) FROM letters"), 2);
 }
 
 #[test]

@@ -22,7 +22,7 @@ use crate::guards::Guards;
 use crate::hearing::Hearing;
 use crate::host::Host;
 use crate::leftover::Leftover;
-use crate::locking::Named;
+use crate::locking::{Beginnings, Named};
 use crate::rerun::Rerun;
 use crate::tracker::{DryRuns, StatementAccounts};
 use crate::writers::WriterRule;
@@ -107,6 +107,7 @@ pub struct Database {
     rerun: Rerun,
     /// What the open transaction has asked for.
     pub named: Named,
+    beginnings: Beginnings,
     /// Rises with each transaction that is heard to begin.
     pub transaction: u64,
     backoff: Backoff,
@@ -119,6 +120,7 @@ impl Database {
         Self {
             writer_rule: WriterRule::new(connection.writers()),
             named: Named::Nothing,
+            beginnings: Beginnings::default(),
             transaction: 0,
             connection,
             host: None,

@@ -8,7 +8,6 @@ use crate::attached::PADDED;
 use crate::file::Contents;
 use crate::hearing;
 use crate::host::{Host, Statement};
-use crate::locking::Named;
 use crate::{ffi, obstacle, purpose};
 
 const UNHEARD_SPELL: &str = "the trace callback was replaced inside a transaction on a database that is attached to one \
@@ -17,9 +16,12 @@ const UNHEARD_SPELL: &str = "the trace callback was replaced inside a transactio
 impl Database {
     /// Sees to it that statements are heard from now on, though the application may have replaced our trace callback.
     pub fn listen_again(&mut self) {
-        if self.host.is_some_and(|host| host.listen_again()) {
+        if let Some(host) = self.host.filter(Host::listen_again) {
             self.dry_runs.follows_relayed = false;
-            self.named = Named::Nothing;
+            // Only a cursor keeps a snapshot from one transaction to the next.
+            let is_same = self.machine.is_locked() && !host.running().any(Statement::is_waiting_query);
+            self.named =
+                self.beginnings.take_unheard(&host).or(is_same.then_some(self.named)).unwrap_or_default();
             self.note_unwatched_use();
             self.note_unheard_spell();
         }
@@ -29,6 +31,9 @@ impl Database {
     /// nothing would show that SQLite has kept its snapshot. The end of a write always comes to the file.
     fn note_unheard_spell(&mut self) {
         self.host.inspect(|host| self.machine.note_unheard_spell(host));
+        if let Some(host) = self.host.filter(|_| self.machine.is_locked() && !self.machine.is_writing()) {
+            self.leftover.note_unheard_spell(&host);
+        }
         self.follow_check();
         self.may_reach_sequences = true;
         self.connection.set_hides_sequences(false);
@@ -124,7 +129,7 @@ impl Database {
     pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
         if event == Event::Start && host.autocommit() {
-            self.named = Named::by(statement);
+            self.named = self.beginnings.hear(statement);
             self.transaction += 1;
             (self.has_savepoint, self.spares_tables) = (false, false);
             if self.writer_rule.chosen() == Writers::One && !self.machine.is_locked() {
@@ -153,6 +158,9 @@ impl Database {
                 }
                 if statement.writes() {
                     self.heed_mailbox();
+                }
+                if self.machine.is_locked() && !self.machine.is_writing() && !host.autocommit() {
+                    self.needs_every_read |= self.leftover.note_end(&host) && !self.hears_every_read;
                 }
                 self.machine.look_for_stall(&host, statement);
                 return self.machine.note_end(statement);
