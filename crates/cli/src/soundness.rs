@@ -30,10 +30,11 @@ pub fn check(path: &Path) -> anyhow::Result<Vec<String>> {
     let mut tables = db.prepare("SELECT name, NOT rootpage FROM sqlite_schema WHERE type = 'table'")?;
     let mut doubts = Vec::new();
     for table in tables.query_map([], |row| Ok((row.get::<_, String>(0)?, row.get::<_, bool>(1)?)))? {
-        let (table, is_virtual) = table.context(DAMAGED)?;
+        let (table, is_virtual) = table.map_err(explain)?;
         let (why, is_certain) = match finding(&db, &check_of(&table)) {
             Ok(None) => continue,
             Ok(Some(finding)) => (finding, true),
+            Err(error) if is_locked(&error) => return Err(explain(error)),
             Err(error) => (error.to_string(), !lacks_code(&error)),
         };
         if is_certain && !is_virtual && !db.prepare(&computed::query(&table))?.exists([])? {
@@ -51,6 +52,15 @@ fn open(path: &Path) -> rusqlite::Result<Connection> {
     let db = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     db.execute_batch("PRAGMA ignore_check_constraints = ON")?;
     Ok(db)
+}
+
+fn is_locked(error: &rusqlite::Error) -> bool {
+    error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy)
+}
+
+fn explain(error: rusqlite::Error) -> anyhow::Error {
+    let why = if is_locked(&error) { "another program has it locked; stop that first" } else { DAMAGED };
+    anyhow::Error::from(error).context(why)
 }
 
 fn check_of(table: &str) -> String {
@@ -79,7 +89,7 @@ fn check_structure(path: &Path) -> anyhow::Result<()> {
             Ok(Some(finding)) if finding.starts_with(OF_STRUCTURE) => bail!("{DAMAGED}: {finding}"),
             Ok(_) => return Ok(()),
             Err(error) if lacks_code(&error) => error.to_string(),
-            Err(error) => return Err(error).context(DAMAGED),
+            Err(error) => return Err(explain(error)),
         };
         let function = error.strip_prefix("unknown function: ").and_then(|rest| rest.split_once("()"));
         let function = function.with_context(|| format!("its structure can't be checked: {error}"))?.0;

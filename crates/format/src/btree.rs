@@ -78,7 +78,8 @@ impl<'a> Node<'a> {
         let start = if number == PageNo::FIRST { header::LENGTH } else { 0 };
         let may_overflow = start == 0 && read_u32(bytes, 0).is_some_and(|next| next <= highest.0);
         let kind = match (bytes.get(start), may_overflow) {
-            _ if bytes.len() < 512 => Kind::Uncertain,
+            // The smallest page, without the most bytes that it can reserve.
+            _ if bytes.len() < 480 => Kind::Uncertain,
             (Some(&TABLE_INTERIOR), false) => Kind::Interior(Tree::Table),
             (Some(&INDEX_INTERIOR), false) => Kind::Interior(Tree::Index),
             (Some(&TABLE_LEAF), false) => Kind::Leaf(Tree::Table),

@@ -16,7 +16,7 @@ use pagefold_format::{PageSet, Version};
 use crate::reader::{Cells, Reader};
 use crate::schema::Schema;
 use crate::table::{Affinity, Storage};
-use crate::{Error, Row, Table};
+use crate::{Error, Row, Table, value};
 
 /// A long search is shared out among this many requests at once. A row at the end of a table that is appended to
 /// needs one, because the leaf where it would have been changed with every commit before it was made.
@@ -74,7 +74,8 @@ pub fn blame(
     let mut reader = Reader::open(inspector, newest)?;
     let mut walk = |is_text, limit| {
         let (name, states, other_reading) = (table, Vec::new(), OtherReading::None);
-        let mut walk = Walk { reader: &mut reader, name, key, is_text, other_reading, limit, states };
+        let mut walk =
+            Walk { reader: &mut reader, name, key: key.to_vec(), is_text, other_reading, limit, states };
         walk.run(oldest..=newest, &gaps)?;
         walk.states.pop_if(|(since, row)| row.is_none() && *since == oldest);
         Ok::<_, Error>((walk.states, walk.other_reading))
@@ -118,7 +119,8 @@ enum OtherReading {
 struct Walk<'a> {
     reader: &'a mut Reader,
     name: &'a str,
-    key: &'a [String],
+    /// By the key that the table had in the versions that are being read.
+    key: Vec<String>,
     /// Whether to take all of the key as text, just as it was typed.
     is_text: bool,
     other_reading: OtherReading,
@@ -129,7 +131,7 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     fn run(&mut self, versions: RangeInclusive<Version>, gaps: &[Gap]) -> Result<(), Error> {
-        let (mut next, mut is_known, mut excuse) = (Some(*versions.end()), false, None);
+        let (mut next, mut keyed, mut excuse) = (Some(*versions.end()), None::<Arc<Table>>, None);
         // The state after the last that is wanted must be complete too, to tell a change from the row's absence.
         while let Some(newest) = next.filter(|next| next >= versions.start() && !self.has_enough()) {
             self.reader.reopen(newest)?;
@@ -139,17 +141,13 @@ impl Walk<'_> {
             let oldest = self.reader.unchanged_since().max(*versions.start());
             let oldest = gap.map_or(oldest, |gap| oldest.max(gap.resumes));
             match schema.table(self.name)? {
-                // Under an older key there is no telling which row is meant.
-                Some(table)
-                    if is_known
-                        && table.key_names().len() != self.key.len()
-                        && self.rowid(&table).is_none() =>
-                {
-                    self.note(oldest, None)
-                }
                 Some(table) => {
-                    is_known = true;
-                    self.follow(Arc::new(table), oldest..=newest)?;
+                    let table = Arc::new(table);
+                    if keyed.as_ref().map_or(Ok(true), |later| self.rekey(later, &table, newest))? {
+                        self.follow(keyed.insert(table).clone(), oldest..=newest)?;
+                    } else {
+                        self.note(oldest, None);
+                    }
                 }
                 None => {
                     let unknown = || {
@@ -166,11 +164,84 @@ impl Walk<'_> {
             let before_gap = gap.filter(|gap| gap.resumes == oldest).map(|gap| gap.after);
             next = before_gap.or(oldest.0.checked_sub(1).map(Version));
         }
-        excuse.filter(|_| !is_known).map_or(Ok(()), |excuse| Err(Error::Unanswerable(excuse)))
+        excuse.filter(|_| keyed.is_none()).map_or(Ok(()), |excuse| Err(Error::Unanswerable(excuse)))
+    }
+
+    /// Turns a key of the `later` table into the one that its row had at `version`. Says whether there is such a key.
+    fn rekey(&mut self, later: &Table, table: &Table, version: Version) -> Result<bool, Error> {
+        if self.rowid(later).is_some() {
+            return Ok(self.rowid(table).is_some());
+        }
+        if later.is_keyless() {
+            if table.storage != Storage::WithoutRowid && self.key[0].parse::<i64>().is_ok() {
+                (self.key, self.is_text) = (vec![format!("rowid={}", self.key[0])], false);
+            }
+            return Ok(table.storage == Storage::Rowid || self.rowid(table).is_some());
+        }
+        // A column is the one of its name, or else the one in its place, if that has been renamed.
+        let earlier = |at: usize| {
+            let is_renamed = table.columns.get(at).is_some_and(|old| later.index_of(&old.name).is_none());
+            table.index_of(&later.columns[at].name).or(is_renamed.then_some(at))
+        };
+        let Some(columns) = later.key.iter().map(|key| earlier(key.column)).collect::<Option<Vec<_>>>()
+        else {
+            let is_gone = table.key_names().iter().all(|name| later.index_of(name).is_none());
+            return Ok(is_gone && later.storage == Storage::Rowid && table.storage == Storage::Rowid);
+        };
+        let parts = table
+            .key
+            .iter()
+            .map(|key| Some(self.key[columns.iter().position(|at| *at == key.column)?].clone()));
+        if let Some(key) = parts.collect::<Option<Vec<_>>>().filter(|key| key.len() == columns.len()) {
+            self.key = key;
+            return Ok(true);
+        }
+        let Some(row) = self.search(later, table, &columns, version)? else { return Ok(false) };
+        self.key = match (table.key_of(&row), row.rowid) {
+            (key, Some(rowid)) if key.contains(&Datum::Null) => vec![format!("rowid={rowid}")],
+            (key, _) => key.iter().map(value::key).collect(),
+        };
+        self.is_text = false;
+        Ok(true)
+    }
+
+    /// Reads all of a table for the row whose `columns` have the key of the `later` one.
+    fn search(
+        &mut self,
+        later: &Table,
+        table: &Table,
+        columns: &[usize],
+        version: Version,
+    ) -> Result<Option<Row>, Error> {
+        let mut sought = Vec::new();
+        for ((text, at), key) in self.key.clone().iter().zip(columns).zip(&later.key) {
+            sought.push((
+                *at,
+                self.parse(text, table.columns[*at].affinity, Encoding::Utf8),
+                key.sort.unwrap_or_default(),
+            ));
+        }
+        self.reader.move_to(version);
+        self.reader.begin_pass(0);
+        let (mut cells, mut found) = (Cells::new(Some(table.root), PageSet::new()), None);
+        while let Some(cell) = cells.next(self.reader)? {
+            let row = table.row(&cell, self.reader)?;
+            let has = |(at, value, sort): &(usize, Datum, Column)| {
+                sort.compare_encoded(&row.values[*at].as_value(), &value.as_value(), Encoding::Utf8).is_eq()
+            };
+            if sought.iter().all(has) && found.replace(row).is_some() {
+                return Err(Error::Unanswerable(format!(
+                    "several rows had that key at version {version}, when the key of {} was ({}); give one of those, up to that version",
+                    table.name,
+                    table.key_names().join(", ")
+                )));
+            }
+        }
+        Ok(found)
     }
 
     fn rowid(&self, table: &Table) -> Option<i64> {
-        let [only] = self.key else { return None };
+        let [only] = &self.key[..] else { return None };
         let may_be_meant = !self.is_text && !matches!(table.storage, Storage::WithoutRowid);
         only.strip_prefix("rowid=").filter(|_| may_be_meant)?.parse().ok()
     }
@@ -284,7 +355,7 @@ impl Walk<'_> {
                 self.other_reading = OtherReading::Likely;
             }
         }
-        for (index, text) in self.key.iter().enumerate().skip(key.len()) {
+        for (index, text) in self.key.clone().iter().enumerate().skip(key.len()) {
             let column = table.key.get(index);
             let Some(sort) = column.map_or(Some(Column::default()), |column| column.sort) else {
                 return Err(unknown_collation(table));

@@ -6,6 +6,7 @@ mod cost;
 mod explanations;
 mod forgery;
 mod hostile_text;
+mod keys;
 mod load;
 mod odd_files;
 mod proof;

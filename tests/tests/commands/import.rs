@@ -133,3 +133,11 @@ fn an_untidy_folder_imports_with_a_file_as_android_makes_them() {
     assert_eq!(imported.text("SELECT min(a) FROM t"), "b");
     imported.check();
 }
+
+#[test]
+fn a_locked_file_is_not_called_damaged() {
+    let pagefold = Pagefold::serve();
+    let holder = local(&pagefold, "file", "");
+    holder.run("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT");
+    assert_refused(pagefold.client(binary()).args(["import", "file", "shop"]), "has it locked");
+}

@@ -12,7 +12,7 @@ use super::dirty::Dirty;
 use super::unmatched::Unmatched;
 use super::{RowChange, Side, TableDiff};
 use crate::reader::{Cells, Reader};
-use crate::table::{Affinity, Storage};
+use crate::table::{Affinity, KeyColumn, Storage};
 use crate::value::literal;
 use crate::{Error, Row, Table};
 
@@ -51,6 +51,7 @@ pub(super) fn compare(
         table,
         dirty,
         matching,
+        new_key: table.new_key().filter(|_| matching == Matching::ByKey),
         is_alike,
         readers,
         cursors,
@@ -87,6 +88,7 @@ struct Comparison<'a> {
     table: &'a TableDiff,
     dirty: &'a Dirty,
     matching: Matching,
+    new_key: Option<Vec<KeyColumn>>,
     /// Whether equal bytes are equal rows.
     is_alike: bool,
     readers: [&'a mut Reader; 2],
@@ -158,7 +160,7 @@ impl Comparison<'_> {
                     pairs.push(pair(side, cell, Some(other)));
                 }
                 None if is_to_come[side] => {
-                    // Only a corrupt table has a key twice.
+                    // A table has a key twice only if it is corrupt, or that was not its key yet.
                     let twin = self.unmatched[side].remove(&key)?;
                     self.unmatched[side].insert(key, self.taken[side], cell)?;
                     pairs.extend(twin.map(|(_, twin)| pair(side, twin, None)));
@@ -186,7 +188,7 @@ impl Comparison<'_> {
             Storage::Indexed(_) => self.matching == Matching::ByRowid,
             Storage::WithoutRowid => false,
         };
-        self.table.before.iter().chain(&self.table.after).all(is_by_rowid)
+        self.new_key.is_none() && self.table.before.iter().chain(&self.table.after).all(is_by_rowid)
     }
 
     fn are_identical(&self, [first, second]: &[Option<Cell>; 2]) -> bool {
@@ -196,13 +198,20 @@ impl Comparison<'_> {
 
     /// Bytes that are equal if the table's own order says that two keys are.
     fn key(&mut self, side: usize, cell: &Cell) -> Result<Vec<u8>, Error> {
+        let new_key = self.new_key.clone().filter(|_| side == 0);
         let (table, row) = self.row(side, cell)?;
+        let (columns, values) = match &new_key {
+            Some(columns) => (columns, columns.iter().map(|it| row.values[it.column].clone()).collect()),
+            None => (&table.key, table.key_of(&row)),
+        };
         let mut key = Vec::new();
-        for (index, value) in table.key_of(&row).into_iter().enumerate() {
-            let sort = table.key.get(index).and_then(|column| column.sort).unwrap_or_default();
+        for (index, value) in values.into_iter().enumerate() {
+            let sort = columns.get(index).and_then(|column| column.sort).unwrap_or_default();
             let value = match value {
                 Datum::Text(text) => Datum::Text(sort.collation.fold(&text)),
-                Datum::Real(real) if (real as i64) as f64 == real => Datum::Integer(real as i64),
+                Datum::Real(real) if (real as i64) as f64 == real && real < i64::MAX as f64 => {
+                    Datum::Integer(real as i64)
+                }
                 // A table with rowids lets any number of rows have a null key.
                 Datum::Null => {
                     key.extend(format!("row {:?}", row.rowid).bytes());
@@ -238,6 +247,17 @@ fn pair(side: usize, cell: Cell, other: Option<Cell>) -> [Option<Cell>; 2] {
 }
 
 impl TableDiff {
+    /// The second version's key among the columns of the first, if that has them all, and another key.
+    fn new_key(&self) -> Option<Vec<KeyColumn>> {
+        let earlier = |key: &KeyColumn| {
+            let column = self.columns.iter().find(|places| places[1] == Some(key.column))?[0]?;
+            Some(KeyColumn { column, sort: key.sort })
+        };
+        let key: Vec<_> = self.after.as_ref()?.key.iter().map(earlier).collect::<Option<_>>()?;
+        let is_same = key.iter().map(|it| it.column).eq(self.before.as_ref()?.key.iter().map(|it| it.column));
+        (!is_same && !key.is_empty()).then_some(key)
+    }
+
     /// Whether a record that is in both versions is the same row in both. Adding a column leaves that so.
     fn has_one_layout(&self) -> bool {
         let (Some(before), Some(after)) = (&self.before, &self.after) else { return false };

@@ -98,6 +98,11 @@ fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyh
         retires.then(|| super::retire_imported(file, name, first)).transpose()?;
         return Ok("already imported".into());
     }
+    ensure!(
+        !Admin::new(client.clone()).info(name.as_str()).is_ok_and(|info| info.oldest.0 > 1),
+        "the database exists and is left as it is, but its first commit has expired, so nothing shows that it came from this \
+         file; if it did, move the file away"
+    );
     let (source, tables, retiring) = super::prepare(file, retires)?;
     super::copy(&source, client.clone(), name, Some(note), &ProgressBar::hidden())?;
     super::retire(&source, retiring, name)?;
