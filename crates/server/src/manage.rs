@@ -422,6 +422,10 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
     let head = history.head().version;
     Some(match request {
         Manage::Drop => ("drop", format!("at version {head}, for good")),
+        // The source's own entry comes later or never, and a feed believes no drop without one.
+        Manage::Region(pagefold_protocol::region::Step::SetAside(_)) => {
+            ("drop", "of the follower's copy".into())
+        }
         Manage::Discard => ("drop", format!("at version {head}")),
         Manage::Hold(Some(until)) => ("hold", format!("until {}", words::time(*until))),
         // In the usual words it would be in that name's log too, until it is known to be refused.

@@ -272,3 +272,21 @@ fn a_first_step_shapes_an_empty_database() {
     assert_eq!(fleet.open("tenants/0").text(shape), "81922UTF-16le");
     assert_eq!(fleet.lines("changes tenants/0 --from 0").len(), 1);
 }
+
+#[test]
+fn a_tenant_whose_copy_is_unfinished_is_left_for_its_next_try() {
+    let fleet = Fleet::serve().with_tenants(1);
+    fleet.open("tenants/0").run("UPDATE prices SET price = 8");
+    fleet.run("retention tenants/0 3d");
+    // This token can make the name, and fails at the template's settings.
+    let writer = fleet.token("--database tenants/* --access write");
+    for name in ["tenants/1", "tenants/2"] {
+        let mut create = fleet.command(&format!("create {name} --from tenants/0"));
+        crate::assert_fails(create.env("PAGEFOLD_TOKEN", &writer), "the template's settings");
+    }
+    fleet.assert_refused(MIGRATE, "has not finished");
+    for command in ["create tenants/1 --from tenants/0", "drop tenants/2", "create tenants/2", MIGRATE] {
+        fleet.run(command);
+    }
+    assert_eq!(fleet.prices(), [8, 8, 7]);
+}

@@ -75,6 +75,7 @@ fn copy(admin: &Admin, name: &Name, template: &Name, at: At) -> anyhow::Result<V
     let source = Source::prepare(&scratch.file())?;
     drop(reading);
 
+    import::announce(admin, name)?;
     create_empty(name)?;
     let (new, retention) = (name.as_str(), inspector.info().retention);
     let follow_template = || {
