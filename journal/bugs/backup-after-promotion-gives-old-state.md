@@ -11,6 +11,8 @@
 Giving a copy its original's ids as ancestors was dropped on paper. It would not help clusters that are promoted already, and a follower that replaces a copy would have two databases with one first id.
 The first test of expiry failed by its own fault: twins share their packs in a backup, so those go only once the new region has rewritten them.
 
-**Test.** The first four in `regions/backups.rs`.
+The seeded walk in `regions/walk.rs` then found that a database still came back live if it was erased before its copy had all that the backup had. `follow` and `promote` now carry the source's tombstones over. Carrying only those of databases without a copy was tried first, and the walk still failed.
 
-**Cost.** A backup with a database that its cluster lacks reads its own checkpoints once more.
+**Test.** The first five in `regions/backups.rs`.
+
+**Cost.** A backup with a database that its cluster lacks reads its own checkpoints once more. `follow` lists both clusters' checkpoints each minute.

@@ -112,6 +112,8 @@ pub enum Request {
     Seal(u64),
     /// In a follower: gives a dropped copy the date at which its original was dropped once more.
     Redate(DatabaseId, Timestamp),
+    /// In a follower, or one that has been promoted: stores one of the source's tombstones.
+    KeepTombstone(Bytes),
 }
 
 /// What only a database's owner does.

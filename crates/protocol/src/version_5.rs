@@ -8,8 +8,10 @@ pub fn write_request<T>(request: &Request<T>) -> Option<Request> {
     let Request::Cluster(Cluster::Region(request)) = request else { return None };
     Some(Request::Cluster(Cluster::Region(match request {
         region::Request::ChangeFrom(_, change) => region::Request::Change(change.clone()),
-        // It would honour neither. The overview still shows whether a fence has held so far.
-        region::Request::Seal(_) | region::Request::Redate(..) => region::Request::Describe,
+        // It would honour none of these. The overview still shows whether a fence has held so far.
+        region::Request::Seal(_) | region::Request::Redate(..) | region::Request::KeepTombstone(_) => {
+            region::Request::Describe
+        }
         _ => return None,
     })))
 }

@@ -104,6 +104,15 @@ pub async fn backup(
                 "that is a cluster's pack store; a backup needs a place of its own".into(),
             ));
         }
+        // It would bring back what the other region has dropped.
+        if let Some(shortfall) =
+            shortfall.as_ref().filter(|it| it.may_be_replaced && before.runs.has_complete())
+        {
+            let why = &shortfall.why;
+            return Err(Error::Refused(format!(
+                "{why}. To save what it has all the same, back it up to a new place"
+            )));
+        }
         to.list_packs(&before).await?;
         to.put(BACKUP_MARKER, Bytes::from_static(b"This is a backup. `pagefold recover` reads it.\n"))
             .await?;
@@ -125,7 +134,8 @@ pub async fn backup(
             seen: RefCell::default(),
             idle: before.runs.idle().into(),
             progress,
-            done: BackedUp { problems: Vec::from_iter(shortfall), ..BackedUp::default() }.into(),
+            done: BackedUp { problems: Vec::from_iter(shortfall.map(|it| it.why)), ..BackedUp::default() }
+                .into(),
         };
         pass.run().await.map(|()| pass.done.into_inner())
     };

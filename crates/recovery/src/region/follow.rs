@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::census::{Key, Original, Subject};
 use super::stream::Stream;
 use super::{Pair, is_gone, unexpected};
-use crate::{Error, copy_shared};
+use crate::Error;
 
 /// The pauses between two questions to a server and between two censuses. Each database adds a little to them.
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -146,7 +146,7 @@ pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) 
         tokio::select! {
             promotion = this.until_promoted() => Ok(promotion),
             error = this.keep_counting(source.identity) => Err(error),
-            _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(), this.keep_doing_chores()) } => {
+            _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(), this.keep_doing_chores(source.identity)) } => {
                 unreachable!("these never end")
             }
         }
@@ -418,14 +418,16 @@ impl Following {
         }
     }
 
-    async fn keep_doing_chores(self: &Rc<Self>) {
+    async fn keep_doing_chores(self: &Rc<Self>, source: u64) {
         loop {
             // A server that owns nothing must hear of the follower too, so that it can speak for the source when others restart.
             let servers = self.pair.source.call(|admin| admin.servers()).await;
             servers.into_iter().flatten().for_each(|server| self.watch(server));
             sleep(CHORES_EVERY).await;
-            if let Err(error) = copy_shared(&self.pair.source, &self.pair.follower).await {
-                (self.pair.warn)(format!("the source's log of actions is not copied yet: {error}"));
+            if let Err(error) = self.pair.copy_the_rest(source).await {
+                (self.pair.warn)(format!(
+                    "the source's log of actions and its records of drops are not all copied yet: {error}"
+                ));
             }
         }
     }

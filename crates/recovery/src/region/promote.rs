@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::census::{Key, Original, Subject};
 use super::{Pair, is_gone, overview, unexpected};
-use crate::{Error, copy_shared};
+use crate::Error;
 
 const PARALLEL_DATABASES: usize = 256;
 /// A database may be dropped, or be at work under `pagefold follow`, just as it is its turn.
@@ -80,9 +80,10 @@ pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Erro
         }
     }
     if promoted.is_fenced
-        && let Err(error) = copy_shared(&pair.source, &pair.follower).await
+        && let Err(error) = pair.copy_the_rest(source).await
     {
-        let problem = format!("the last entries of the source's log of actions are not copied: {error}");
+        let problem =
+            format!("the source's log of actions and its records of drops are not all copied: {error}");
         if promoted.is_whole { promoted.problems.push(problem) } else { (pair.warn)(problem) }
     }
     Ok(promoted)

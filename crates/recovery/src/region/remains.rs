@@ -2,38 +2,32 @@
 //! database that was dropped for good from one that was lost.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{DatabaseLabel, Dropped, Folder};
+use pagefold_history::{Checkpoint, Folder};
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::recovery::State;
+use pagefold_protocol::region::Request;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Cluster, Error};
+use super::Pair;
+use super::census::Original;
+use crate::{Cluster, Error, copy_shared};
 
 /// Each search lists every checkpoint.
 const SEARCH_EVERY: Duration = Duration::from_secs(1);
+const PARALLEL_TOMBSTONES: usize = 32;
 
 #[derive(Default)]
 pub struct Remains {
     /// The ids that the cluster had at the last census.
     listed: RefCell<BTreeSet<DatabaseId>>,
-    /// When the last search began, and what the newest checkpoint of each other id says.
-    found: Mutex<(Option<Instant>, BTreeMap<DatabaseId, Trace>)>,
-}
-
-struct Trace {
-    label: DatabaseLabel,
-    dropped: Option<Dropped>,
-}
-
-impl Trace {
-    fn erased_at(&self) -> Option<Timestamp> {
-        self.dropped.filter(|it| it.until.is_none()).map(|it| it.at)
-    }
+    /// When the last search began, and the newest checkpoint of each other id.
+    found: Mutex<(Option<Instant>, Vec<Checkpoint>)>,
 }
 
 impl Remains {
@@ -42,30 +36,67 @@ impl Remains {
         self.listed.replace(kept.map(|(listing, _)| listing.id).collect());
     }
 
-    /// If the cluster has by now deleted a database with this one's name and date of creation, the date of its last drop.
-    pub async fn erased_at(&self, cluster: &Cluster, twin: &Listing) -> Result<Option<Timestamp>, Error> {
+    /// Those that are wanted, as of some moment after the call.
+    async fn search(
+        &self,
+        cluster: &Cluster,
+        is_wanted: impl Fn(&Checkpoint) -> bool,
+    ) -> Result<Vec<Checkpoint>, Error> {
         let asked = Instant::now();
-        let (searched, traces) = &mut *self.found.lock().await;
+        let (searched, newest) = &mut *self.found.lock().await;
         if *searched < Some(asked) {
             sleep_until(searched.map_or(asked, |it| it + SEARCH_EVERY)).await;
             let began = Instant::now();
             let mut known = self.listed.borrow().clone();
-            known.extend(traces.iter().filter(|(_, it)| it.erased_at().is_some()).map(|(id, _)| id));
+            known.extend(newest.iter().filter(|it| it.is_tombstone()).map(|it| it.id));
             let folders = Folder::read_all_but(cluster, &known).await?;
-            traces.retain(|_, it| it.erased_at().is_some());
-            for (id, (folder, found)) in folders {
+            newest.retain(Checkpoint::is_tombstone);
+            for (folder, found) in folders.into_values() {
                 // What a recovery has fenced goes on under another id.
-                let newest = found
-                    .checkpoints
-                    .into_iter()
-                    .next()
-                    .filter(|it| it.is_tombstone() || !folder.is_fenced());
-                traces.extend(newest.map(|it| (id, Trace { dropped: it.dropped(), label: it.label })));
+                newest.extend(
+                    found
+                        .checkpoints
+                        .into_iter()
+                        .next()
+                        .filter(|it| it.is_tombstone() || !folder.is_fenced()),
+                );
             }
             *searched = Some(began);
         }
-        let is_it = |it: &&Trace| it.label.name == twin.name.as_str() && it.label.created == twin.created;
-        let is_lost = traces.values().filter(is_it).any(|it| it.dropped.is_none());
-        Ok(traces.values().filter(is_it).filter_map(Trace::erased_at).max().filter(|_| !is_lost))
+        Ok(newest.iter().filter(|it| is_wanted(it)).cloned().collect())
+    }
+
+    /// If the cluster has by now deleted a database with this one's name and date of creation, the date of its last drop.
+    pub async fn erased_at(&self, cluster: &Cluster, twin: &Listing) -> Result<Option<Timestamp>, Error> {
+        let is_it = |it: &Checkpoint| it.label.name == twin.name.as_str() && it.label.created == twin.created;
+        let found = self.search(cluster, is_it).await?;
+        let is_lost = found.iter().any(|it| it.dropped().is_none());
+        let drops = found.iter().filter(|it| it.is_tombstone()).filter_map(Checkpoint::dropped);
+        Ok(drops.map(|it| it.at).max().filter(|_| !is_lost))
+    }
+}
+
+impl Pair {
+    /// Copies what belongs to no copy: the source's log of actions, and its tombstones of databases that are gone. Only by
+    /// those does a backup learn of their drops, if it goes on from the follower.
+    pub(super) async fn copy_the_rest(&self, source: u64) -> Result<(), Error> {
+        let tombstones = async {
+            let (subjects, _) = self.census(source).await?;
+            let theirs = self.in_source.search(&self.source, Checkpoint::is_tombstone).await?;
+            let ours = self.in_follower.search(&self.follower, Checkpoint::is_tombstone).await?;
+            let ours = BTreeSet::from_iter(ours.iter().map(|it| it.id));
+            let kept = subjects
+                .iter()
+                .filter(|(_, it)| !matches!(it.original, Original::Erased(_) | Original::Unlisted));
+            let kept = BTreeSet::from_iter(kept.map(|((name, created), _)| (name.as_str(), *created)));
+            let missing = theirs.iter().filter(|it| {
+                !ours.contains(&it.id) && !kept.contains(&(it.label.name.as_str(), it.label.created))
+            });
+            let keep = async |it: &Checkpoint| {
+                self.follower.ask(Request::KeepTombstone(it.encode())).await.map(drop)
+            };
+            stream::iter(missing).map(keep).buffer_unordered(PARALLEL_TOMBSTONES).try_collect::<()>().await
+        };
+        tombstones.await.and(copy_shared(&self.source, &self.follower).await)
     }
 }

@@ -13,9 +13,16 @@ const STALLED_AFTER: Duration = Duration::from_secs(10);
 const TO_CATCH_UP: Duration = Duration::from_secs(300);
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
+/// Why a cluster may lack commits.
+pub(crate) struct Shortfall {
+    pub why: String,
+    /// Whether another region may have taken its place. Otherwise it is a follower that is behind.
+    pub may_be_replaced: bool,
+}
+
 impl Cluster {
     /// Says why it may lack a commit from before `time`, if it may. A follower is given time to catch up.
-    pub(crate) async fn shortfall(&self, time: Timestamp) -> Result<Option<String>, Error> {
+    pub(crate) async fn shortfall(&self, time: Timestamp) -> Result<Option<Shortfall>, Error> {
         let began = Instant::now();
         let (mut reached, mut moved) = (None, began);
         loop {
@@ -30,9 +37,8 @@ impl Cluster {
                     progress.map(|it| format!(" since {}", words::time(it))).unwrap_or_default()
                 ),
                 (_, Some(Peer { url, .. })) if ties.is_fenced => {
-                    return Ok(Some(format!(
-                        "this cluster is fenced, and lacks the commits of {url}; back that one up"
-                    )));
+                    let why = format!("this cluster is fenced, and lacks the commits of {url}");
+                    return Ok(Some(Shortfall { why, may_be_replaced: true }));
                 }
                 (_, Some(Peer { url, .. }))
                     if matches!(self.ask(Request::Heads).await?, Answer::Heads(_, Some(_))) =>
@@ -47,7 +53,8 @@ impl Cluster {
                 (reached, moved) = (progress, Instant::now());
             }
             if moved.elapsed() > STALLED_AFTER || began.elapsed() > TO_CATCH_UP {
-                return Ok(Some(why + "; see whether `pagefold follow` is running"));
+                let why = why + "; see whether `pagefold follow` is running";
+                return Ok(Some(Shortfall { why, may_be_replaced: ties.follower.is_some() }));
             }
             sleep(ASK_EVERY).await;
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Dropped, Presence};
+use pagefold_history::{Checkpoint, Dropped, Folder, Presence};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::recovery::State;
@@ -122,6 +122,22 @@ impl Node {
             self.settle_drop(&group, new).await?;
         }
         Ok(())
+    }
+
+    /// It never touches an id of which this cluster has anything.
+    pub(super) async fn keep_tombstone(&self, tombstone: &[u8]) -> Result<(), Refusal> {
+        let has_source = self.region.refresh().await?.source.is_some();
+        let tombstone = Checkpoint::decode(tombstone).ok().filter(|it| it.is_tombstone() && has_source);
+        let tombstone = tombstone
+            .ok_or_else(|| Refusal::Invalid("that is no tombstone of this cluster's source".into()))?;
+        for id in tombstone.ancestors().iter().chain([&tombstone.id]) {
+            if OwnershipRecord::of(&self.groups, *id).await?.is_some()
+                || self.archive.has_trace_of(*id).await.map_err(refusal::of)?
+            {
+                return Ok(());
+            }
+        }
+        Folder::empty(tombstone.id).store(self.archive.pack_store(), &tombstone).await.map_err(refusal::of)
     }
 
     async fn unless_taken(&self, Listing { name, id, .. }: &Listing) -> Result<(), Refusal> {

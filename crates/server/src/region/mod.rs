@@ -28,7 +28,7 @@ use tokio::sync::Notify;
 pub use self::access::OwnerPart;
 pub use self::guard::Guard;
 #[cfg(test)]
-pub use self::recovered::Source;
+pub use self::recovered::Standing;
 use self::source::Pins;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;

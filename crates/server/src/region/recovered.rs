@@ -1,7 +1,7 @@
-//! Keeping a source's identity and ties through the loss of its commit store.
+//! Keeping a cluster's identity and ties through the loss of its commit store.
 //!
 //! Each change of them is stored in every group's cell of the pack store. A recovery in place reads them before it brings a
-//! database back. The cluster is then the same source, and one that has been down.
+//! database back. The cluster is then the same follower, or the same source and one that has been down.
 
 use futures::future::join_all;
 use pagefold_format::{DatabaseId, Locator};
@@ -16,15 +16,15 @@ use crate::keys::Key;
 use crate::node::Node;
 use crate::refusal;
 
-/// Who a source is.
+/// Who a cluster is to another region.
 #[derive(Serialize, Deserialize)]
-pub struct Source {
+pub struct Standing {
     identity: u64,
     pub(super) ties: Ties,
 }
 
 /// What the last recovery has found in the pack store, if the commit store had lost it.
-pub(super) fn key(first: &Group) -> Key<'_, Source> {
+pub(super) fn key(first: &Group) -> Key<'_, Standing> {
     Key::new(&first.records, "region-recovered".into())
 }
 
@@ -49,9 +49,10 @@ impl Node {
 
     /// It stores them in all the cells that it can, even if it fails.
     pub(super) async fn store_ties(&self) -> Result<(), Refusal> {
-        let source = Source { identity: self.region_identity().await?, ties: self.region.ties() };
-        let bytes = postcard::to_extend(&source, Vec::new()).expect("our own types can be encoded");
-        let name = |group| format!("{}/{:016x}-{:016x}", folder(group), source.identity, source.ties.serial);
+        let standing = Standing { identity: self.region_identity().await?, ties: self.region.ties() };
+        let bytes = postcard::to_extend(&standing, Vec::new()).expect("our own types can be encoded");
+        let name =
+            |group| format!("{}/{:016x}-{:016x}", folder(group), standing.identity, standing.ties.serial);
         let names = Vec::from_iter(self.groups.all().iter().map(|group| name(group.number)));
         let puts = names.iter().map(|name| self.archive.pack_store().put(name, bytes.clone().into()));
         join_all(puts).await.into_iter().try_for_each(|put| put.map_err(later))
@@ -59,18 +60,20 @@ impl Node {
 
     /// Before a `lost` database comes back from this pack store, takes on the ties of the cluster that had it.
     pub(super) async fn recover_ties(&self, lost: DatabaseId) -> Result<(), Refusal> {
-        let (store, mut sources) = (self.archive.pack_store(), Vec::<Source>::new());
+        let (store, mut stored) = (self.archive.pack_store(), Vec::<Standing>::new());
         let objects = store.list(&folder(self.groups.number_of(lost))).await.map_err(later)?;
-        let found = async { Folder::list(store, lost).await?.read(store).await };
-        if objects.is_empty() || found.await.map_err(refusal::of)?.checkpoints.is_empty() {
+        if objects.is_empty() {
             return Ok(());
         }
+        let found =
+            async { Folder::list(store, lost).await?.read(store).await }.await.map_err(refusal::of)?;
+        let Some(newest) = found.checkpoints.first() else { return Ok(()) };
         for object in objects.iter().rev().filter(|it| !it.is_unfinished()) {
-            if sources.iter().any(|newer| object.name.contains(&format!("/{:016x}-", newer.identity))) {
+            if stored.iter().any(|newer| object.name.contains(&format!("/{:016x}-", newer.identity))) {
                 continue;
             }
             let bytes = store.get(&object.name).await.map_err(later)?;
-            sources.push(postcard::from_bytes(&bytes).map_err(|_| {
+            stored.push(postcard::from_bytes(&bytes).map_err(|_| {
                 let name = &object.name;
                 refusal::damaged(format!(
                     "{name} is unreadable; delete it if no follower of this cluster was promoted"
@@ -78,19 +81,22 @@ impl Node {
             })?);
         }
         let (identity, ties) = (self.region_identity().await?, self.region.ties());
-        let follower = |ties: &Ties| ties.follower.as_ref().map(|it| it.identity);
-        let is_ours = |it: &&Source| {
+        // A follower has only copies, so any other database is from another cluster on this pack store.
+        stored.retain(|it| it.ties.followed().is_none() || newest.mirrored_through().is_some());
+        let peers =
+            |ties: &Ties| [&ties.source, &ties.follower].map(|peer| peer.as_ref().map(|it| it.identity));
+        let is_ours = |it: &&Standing| {
             it.identity == identity
-                || it.ties.follower.is_some() && (ties.serial == 0 || follower(&it.ties) == follower(&ties))
+                || peers(&it.ties) != [None; 2] && (ties.serial == 0 || peers(&it.ties) == peers(&ties))
         };
-        let Some(source) =
-            sources.iter().filter(is_ours).max_by_key(|it| (it.identity == identity, it.ties.is_fenced))
+        let Some(standing) =
+            stored.iter().filter(is_ours).max_by_key(|it| (it.identity == identity, it.ties.is_fenced))
         else {
             return Ok(());
         };
-        if source.identity != identity || source.ties.serial > ties.serial {
-            key(&self.groups.first()).set(Some(source)).await?;
-            self.region.learn(&source.ties, None);
+        if standing.identity != identity || standing.ties.serial > ties.serial {
+            key(&self.groups.first()).set(Some(standing)).await?;
+            self.region.learn(&standing.ties, None);
         }
         // A group that is down gets no database either.
         join_all(self.groups.all().iter().map(|group| self.region.tell(group))).await.swap_remove(0)

@@ -40,6 +40,7 @@ impl Node {
                 }
                 return self.overview().await;
             }
+            Request::KeepTombstone(tombstone) => self.keep_tombstone(&tombstone).await?,
             Request::Redate(id, at) => self.redate_copy(id, at).await?,
             Request::Heads => return Ok(self.heads().await),
             Request::Reassure(follower, doubt) => {
@@ -120,10 +121,9 @@ impl Node {
         tracing::warn!(?change, "the cluster's ties to another region are being changed");
         self.region.change(change, serial).await?;
         match change {
-            Change::Follow(_) | Change::Promote(_) => {}
-            Change::AddFollower(_) => self.store_ties().await?,
-            // These must work while the pack store is down. A recovery that misses one still knows of the follower, and waits.
-            Change::Fence(_) | Change::Resume | Change::ForgetFollower => {
+            Change::Follow(_) | Change::AddFollower(_) => self.store_ties().await?,
+            // These must work while the pack store is down. A recovery that misses one takes no writes until an operator acts.
+            Change::Promote(_) | Change::Fence(_) | Change::Resume | Change::ForgetFollower => {
                 if timeout(TO_STORE_TIES, self.store_ties()).await != Ok(Ok(())) {
                     tracing::warn!("the pack store has not been told of that");
                 }
@@ -134,10 +134,15 @@ impl Node {
 
     /// Fails in a follower, since a recovery would give it commits that its source lacks.
     pub async fn admit_recovery(&self, lost: DatabaseId) -> Result<(), Refusal> {
-        match self.region.refresh().await?.followed() {
-            Some(_) => self.region.check_writable(),
-            None => self.recover_ties(lost).await,
+        if self.region.refresh().await?.followed().is_none() {
+            self.recover_ties(lost).await?;
         }
+        if self.region.ties().followed().is_none() {
+            return Ok(());
+        }
+        // So that the operator finds the lost copies under their names, and can drop them.
+        self.seeder.seed_if_due(lost).await?;
+        self.region.check_writable()
     }
 
     async fn overview(&self) -> Result<Answer, Refusal> {

@@ -39,6 +39,19 @@ fn a_backup_that_goes_on_after_a_promotion_gives_back_the_new_regions_state() {
 }
 
 #[test]
+fn a_backup_learns_from_the_new_region_of_the_erasure_of_a_database_that_never_had_a_copy() {
+    let ([source, follower], backup) = backed_up(&["shop"]);
+    source.open("brief").run("CREATE TABLE t(a)");
+    run(&source.url, &format!("backup --to {backup}"));
+    run(&source.url, "drop brief --forever --yes");
+    run(&follower.url, "promote");
+    run(&follower.url, &format!("backup --to {backup}"));
+    let fresh = Pagefold::serve();
+    run(&fresh.url, &format!("recover --from {backup}"));
+    assert_eq!(names(&fresh), ["shop"]);
+}
+
+#[test]
 fn the_old_regions_backup_takes_nothing_from_a_new_region_that_has_its_packs() {
     let ([_source, mut follower], backup) = backed_up(&["dropped", "shop"]);
     run(&follower.url, "promote");
@@ -95,9 +108,11 @@ fn the_backup_of_a_fenced_source_fails_and_claims_no_later_time() {
     run(&follower.url, "promote");
     follower.open("shop").run("INSERT INTO t VALUES (2)");
     let later = now();
+    assert!(attempt(&source.url, &format!("backup --to {backup}")).unwrap_err().contains("new place"));
+    let backup = source.path("new").display().to_string();
     assert!(attempt(&source.url, &format!("backup --to {backup}")).unwrap_err().contains("fenced"));
     let fresh = Pagefold::serve();
-    run(&fresh.url, &format!("recover --from {backup}"));
+    assert!(attempt(&fresh.url, &format!("recover --from {backup}")).unwrap_err().contains("was completed"));
     assert_eq!(sum(&fresh, "shop"), 1);
     assert!(connect(&format!("{}&at={later}", fresh.uri("shop"))).is_err());
 }

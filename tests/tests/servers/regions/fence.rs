@@ -209,3 +209,62 @@ fn an_old_source_is_followed_resumed_and_fenced(old: Release) {
     assert_read_only(&source.open("shop"), "DELETE FROM t");
     assert_eq!(sum(&follower, "shop"), 1);
 }
+
+#[test]
+fn a_follower_that_has_lost_its_commit_store_is_recovered_only_after_its_promotion() {
+    let [mut source, mut follower] = followed();
+    run(&follower.url, "gc shop");
+    lose_commit_store(&mut follower);
+    assert!(attempt(&follower.url, "recover --yes").unwrap_err().contains("read-only follower"));
+    source.kill();
+    run(&follower.url, "promote --source-is-down");
+    run(&follower.url, "recover --yes");
+    afresh(&follower.url).run("INSERT INTO t VALUES (2)");
+    source.start();
+    run(&follower.url, "promote");
+    assert_fails(&source.url, "create late", "fenced");
+}
+
+#[test]
+fn a_follower_that_has_lost_its_commit_store_copies_all_afresh() {
+    let [source, mut follower] = followed();
+    lose_commit_store(&mut follower);
+    attempt(&follower.url, "recover --yes").unwrap_err();
+    run(&follower.url, "drop shop --forever --yes");
+    source.open("shop").run("INSERT INTO t VALUES (2)");
+    Following::start(&source.url, &follower.url).catch_up();
+    run(&follower.url, "promote");
+    run(&follower.url, "recover --yes");
+    assert_eq!((names(&follower).len(), sum(&follower, "shop")), (1, 3));
+}
+
+#[test]
+fn a_fenced_source_drops_no_database_that_it_cannot_open() {
+    let [mut source, follower] = followed();
+    source.open("shop").run("INSERT INTO t VALUES (randomblob(2000000))");
+    run(&source.url, "gc shop");
+    run(&follower.url, "promote");
+    source.kill();
+    source.packs().iter().for_each(|pack| std::fs::remove_file(pack).unwrap());
+    source.start();
+    assert!(attempt(&source.url, "drop shop --forever --yes").unwrap_err().contains("fenced"));
+}
+
+#[test]
+fn a_group_that_is_added_to_a_source_knows_of_the_follower_before_it_has_a_database() {
+    let (groups, packs) = ([small_etcd(), small_etcd()], tempfile::tempdir().unwrap());
+    let stores =
+        ["--packs", packs.path().to_str().unwrap(), "--etcd", &groups[0].url, "--etcd", &groups[1].url];
+    let (first, follower) = (Pagefold::serve_with(&stores[..4]), Pagefold::serve());
+    Following::start(&first.url, &follower.url).catch_up();
+    let second = Pagefold::serve_with(&stores);
+    let create = |name: &String| {
+        crate::eventually("it was made", || pagefold_tests::connect(&second.uri(name)).is_ok())
+    };
+    (0..).map(|it| format!("shop{it}")).inspect(create).find(|it| crate::cells::group_of(&second, it) == 1);
+    let record = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let store = pagefold_store::Etcd::new(&groups[1].url).unwrap();
+        pagefold_store::CommitStore::get(&store, "region".into()).await.unwrap()
+    });
+    assert!(String::from_utf8_lossy(&record.unwrap()).contains(&follower.url));
+}

@@ -8,6 +8,7 @@ mod load;
 mod promotion;
 mod restarts;
 mod times;
+mod walk;
 
 use std::process::Command;
 use std::time::UNIX_EPOCH;
