@@ -3,7 +3,7 @@
 //! For each database it copies the packs that are new, then stores a checkpoint, and only then deletes those that the
 //! new one covers. Packs that no checkpoint lists go last of all. So whenever it stops, each database is there whole.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +67,7 @@ struct Pass<'a> {
     /// The first ids of the databases that the cluster has been seen to have.
     seen: RefCell<BTreeSet<DatabaseId>>,
     idle: RefCell<Idle>,
+    has_met_erasure: Cell<bool>,
     progress: &'a Progress,
     done: RefCell<BackedUp>,
 }
@@ -132,6 +133,7 @@ pub async fn backup(
             to_read: RefCell::default(),
             homes: RefCell::default(),
             seen: RefCell::default(),
+            has_met_erasure: Cell::default(),
             idle: before.runs.idle().into(),
             progress,
             done: BackedUp { problems: Vec::from_iter(shortfall.map(|it| it.why)), ..BackedUp::default() }
@@ -164,7 +166,7 @@ impl Pass<'_> {
             self.problem(format!("{} is lost; run `pagefold recover`", listing.name));
         }
         let is_kept = |state: &State| matches!(state, State::Live | State::Dropped { .. });
-        let databases: Vec<_> = inventory.into_iter().filter(|(_, state)| is_kept(state)).collect();
+        let mut databases: Vec<_> = inventory.into_iter().filter(|(_, state)| is_kept(state)).collect();
         self.done.borrow_mut().databases = databases.len();
 
         let (mut runs, began) = (self.before.runs.clone(), self.now.latest);
@@ -187,7 +189,21 @@ impl Pass<'_> {
             }
             self.progress.finish_one();
         };
-        stream::iter(&databases).for_each_concurrent(PARALLEL_DATABASES, back_up).await;
+        stream::iter(&databases).for_each_concurrent(PARALLEL_DATABASES, &back_up).await;
+        // One that has been erased before its turn may go on in a fork, which is how a database is renamed.
+        let mut rounds = 0..ATTEMPTS;
+        while self.has_met_erasure.take() {
+            let mut late = self.cluster.call(|admin| admin.inventory()).await?;
+            let done = BTreeSet::from_iter(databases.iter().map(|(listing, _)| listing.id));
+            late.found.retain(|(listing, state)| is_kept(state) && !done.contains(&listing.id));
+            if !late.down.is_empty() || rounds.next().is_none() {
+                self.problem("it may lack a fork of a database that was dropped for good meanwhile".into());
+                break;
+            }
+            self.progress.expect(late.found.len());
+            stream::iter(&late.found).for_each_concurrent(PARALLEL_DATABASES, &back_up).await;
+            databases.extend(late.found);
+        }
         // These need every cell.
         if down.is_empty() {
             self.keep_the_rest(&databases.iter().map(|(listing, _)| listing.id).collect()).await?;
@@ -283,7 +299,9 @@ impl Pass<'_> {
     }
 
     async fn copy_checkpoint_of_dropped(&self, id: DatabaseId) -> Result<(), Error> {
-        match self.cluster.newest_checkpoint(id).await?.filter(|checkpoint| checkpoint.dropped().is_some()) {
+        let newest = self.cluster.newest_checkpoint(id).await?;
+        self.has_met_erasure.update(|has| has || newest.as_ref().is_some_and(Checkpoint::is_tombstone));
+        match newest.filter(|checkpoint| checkpoint.dropped().is_some()) {
             Some(tombstone)
                 if tombstone.is_tombstone() && self.before.tips(tombstone.origin()).is_empty() =>
             {

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Error;
 use crate::scrub::Cursor;
 
-const FOLDER: &str = "backup/runs";
+pub const FOLDER: &str = "backup/runs";
 /// A record's first bytes. The last is the format's version.
 const MAGIC: &[u8; 8] = b"PGFBRUN1";
 const COPIES: u8 = 2;

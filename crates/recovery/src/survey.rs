@@ -7,7 +7,7 @@ use pagefold_history::{Checkpoint, Folder, Found, Watermark};
 use pagefold_store::PackStore;
 
 use crate::runs::{Idle, Runs};
-use crate::{Error, lock};
+use crate::{Error, clock, runs};
 
 /// Tells a backup from a cluster's own pack store.
 const BACKUP_FOLDER: &str = "backup";
@@ -40,7 +40,11 @@ pub struct Survey {
 impl Survey {
     pub async fn of(store: &dyn PackStore) -> Result<Self, Error> {
         // A run takes its lock before it knows what the place is. Any other sign will do, since any may be lost.
-        let is_backup = store.list(BACKUP_FOLDER).await?.iter().any(|it| !it.name.starts_with(lock::FOLDER))
+        // A whole backup that is kept under that folder's name leaves none of them.
+        let is_sign = |name: &str| {
+            [BACKUP_MARKER, runs::FOLDER, clock::FOLDER].iter().any(|sign| name.starts_with(sign))
+        };
+        let is_backup = store.list(BACKUP_FOLDER).await?.iter().any(|it| is_sign(&it.name))
             || Folder::list(store, SHUTS_OUT_VERSION_3).await?.is_fenced();
         // The checkpoints come last, so that whatever the others mention has one.
         let folders = if is_backup { Vec::new() } else { store.folders().await? };
@@ -59,7 +63,11 @@ impl Survey {
             folders.values_mut().flat_map(|(_, found)| &mut found.checkpoints).filter(|_| is_backup)
         {
             let (substance, clocks) = (checkpoint.substance(), checkpoint.clocks());
-            stored_clocks.entry(substance).or_insert(clocks);
+            // Whoever has stored the later of two is about to delete the other.
+            let stored = stored_clocks.entry(substance).or_insert(clocks);
+            if !stored.follow(&clocks) {
+                *stored = clocks;
+            }
             if let Some(later) = idle.get(&substance).filter(|later| later.follow(&clocks)) {
                 *checkpoint = checkpoint.with_clocks(*later);
             }

@@ -8,6 +8,7 @@ mod cold_copies;
 mod damage;
 mod drill;
 mod drops;
+mod false_success;
 mod groups;
 mod histories;
 mod kept_stores;

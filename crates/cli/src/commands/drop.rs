@@ -1,10 +1,10 @@
 use std::io::IsTerminal;
 
 use anyhow::{Context, Result, bail, ensure};
-use pagefold_client::{Admin, Error, Name};
+use pagefold_client::{Action, Admin, Error, Name, Outcome};
 use pagefold_format::DatabaseId;
 
-use super::undrop::find_dropped;
+use super::undrop::{actions_on, find_dropped};
 use crate::options::{admin, agrees};
 use crate::output;
 
@@ -40,7 +40,7 @@ pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
         confirm(&name)?;
     }
     let was_lost = match id {
-        Some(_) => admin.purge(find_dropped(&admin, &name, id)?.id).map(|()| false)?,
+        Some(_) => admin.purge(find_dropped(&admin, &name, id)?.listing.id).map(|()| false)?,
         None => delete(&admin, &name)?,
     };
     let unknown = || format!("one database named {name} is deleted, but others of that name may be left");
@@ -88,7 +88,21 @@ fn delete(admin: &Admin, name: &Name) -> Result<bool> {
                 admin.clear(name.as_str())?;
                 return Err(missing.into());
             }
-            admin.purge(find_dropped(admin, name, None)?.id)?;
+            // This may be the repeat of a command that has done its work, and whose answer was lost.
+            let dropped = find_dropped(admin, name, None)?;
+            let is_erasure_of_holder = |it: &Action| {
+                let is_for_good = it.detail.starts_with("at version") && it.detail.ends_with("for good");
+                it.verb == "drop"
+                    && !matches!(it.outcome, Outcome::Refused(_))
+                    && (is_for_good || it.detail.ends_with("lost"))
+            };
+            ensure!(
+                !actions_on(admin, name, dropped.at)?.iter().any(is_erasure_of_holder),
+                "the last database named {name} is deleted already, and `undrop` can bring back an earlier one. To delete that \
+                 too, pass --id {}",
+                dropped.listing.id
+            );
+            admin.purge(dropped.listing.id)?;
             Ok(false)
         }
         Err(damage @ Error::Damaged(_)) => match admin.forget_lost(name.as_str()) {

@@ -1,5 +1,5 @@
-use anyhow::{Context, Result, ensure};
-use pagefold_client::{Admin, DroppedDatabase, Error, Listing, Name, Partial};
+use anyhow::{Context, Result, bail, ensure};
+use pagefold_client::{Action, Admin, DroppedDatabase, Error, Listing, LogPart, Name, Outcome, Partial};
 use pagefold_format::{DatabaseId, Timestamp};
 
 use crate::options::admin;
@@ -29,11 +29,16 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     output::warn(
         &down.iter().map(|(group, why)| format!("group {group} was not searched: {why}")).collect::<Vec<_>>(),
     );
-    let dropped = choose(&admin, found, &name, id)?;
+    let dropped = choose(&admin, found.clone(), &name, id)?;
+    if id.is_none() {
+        unless_another_was_meant(&admin, &found, &dropped)?;
+    }
     let mut replacements = if replace { REPLACEMENTS } else { 0 };
     while let Err(error) = admin.undrop(&dropped) {
         let is_taken = admin.info(name.as_str()).is_ok_and(|info| info.listing.id != dropped.listing.id);
         if !(matches!(error, Error::Invalid(_)) && is_taken && replacements > 0) {
+            let again = format!("to try again, pass --id {}", dropped.listing.id);
+            ensure!(!replace || matches!(error, Error::Invalid(_) | Error::Denied(_)), "{error}; {again}");
             return Err(error.into());
         }
         replacements -= 1;
@@ -43,16 +48,44 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     output::print(format!("Brought back {name}."))
 }
 
+/// What the cluster's log has of a name since a time, oldest first.
+pub fn actions_on(admin: &Admin, name: &Name, since: Timestamp) -> Result<Vec<Action>> {
+    let actions = admin.action_log(since)?.into_iter().flat_map(|part| match part {
+        LogPart::Recent(actions) => actions,
+        LogPart::Archived(batch) | LogPart::Recovered(batch) => batch.actions,
+        LogPart::Damaged(_) => Vec::new(),
+    });
+    let mut actions = Vec::from_iter(actions.filter(|it| it.database == *name && it.time >= since));
+    actions.sort_by_key(|it| (it.time, it.outcome != Outcome::Requested));
+    Ok(actions)
+}
+
+/// Fails if the last drop may have been made only to free the name for an `undrop` that has yet to succeed.
+fn unless_another_was_meant(admin: &Admin, all: &[DroppedDatabase], last: &DroppedDatabase) -> Result<()> {
+    let Listing { name, id, .. } = &last.listing;
+    let mut others = all.iter().filter(|it| it.listing.name == *name && it.listing.id != *id);
+    let Some(since) = others.clone().map(|it| it.at).min() else { return Ok(()) };
+    let tried = actions_on(admin, name, since)?.into_iter().rfind(|it| it.verb == "undrop");
+    let Some(tried) = tried.filter(|it| it.outcome != Outcome::Done) else { return Ok(()) };
+    match others.find(|it| tried.detail == format!("id {}", it.listing.id)) {
+        Some(meant) => bail!(
+            "an earlier `undrop` was for the {name} with id {}, but the last to be dropped has id {id}; choose one with --id",
+            meant.listing.id
+        ),
+        None => Ok(()),
+    }
+}
+
 /// The dropped database with this name and id, or else the only one of that name. What is destroyed is never
 /// chosen among several.
-pub fn find_dropped(admin: &Admin, name: &Name, id: Option<DatabaseId>) -> Result<Listing> {
+pub fn find_dropped(admin: &Admin, name: &Name, id: Option<DatabaseId>) -> Result<DroppedDatabase> {
     let all = admin.list_dropped()?.whole()?;
     let is_plain = id.is_some() || all.iter().filter(|it| it.listing.name == *name).count() <= 1;
     ensure!(
         is_plain,
         "several dropped databases are named {name}; choose one with --id, from `pagefold list --dropped`"
     );
-    Ok(choose(admin, all, name, id)?.listing)
+    choose(admin, all, name, id)
 }
 
 /// The dropped database with this name and id, or else the last of that name to be dropped.

@@ -136,6 +136,7 @@ pub async fn recover(
     if options.new_pack_store {
         cluster.step(Request::ReplaceLostStore).await?;
     } else if let Some(from) = &from
+        && options.is_repair()
         && Survey::is_source(&**from).await?
     {
         replace_store_if_covered(cluster, &**from).await?;
@@ -208,6 +209,11 @@ async fn survey_and_recover(
             (outage::survey_from(cluster, ids.collect(), &mut down).await?, Some(error))
         }
     };
+    if own_survey.is_backup() {
+        return Err(Error::Refused(
+            "the cluster's pack store is a backup; give the cluster a place of its own, and name this one with --from".into(),
+        ));
+    }
     let own_store = Arc::new(cluster.clone()) as _;
     let own = Source { store: &own_store, survey: &own_survey, is_own: true };
     let other = from.map(|store| Source { store, survey: &other_survey, is_own: false });
@@ -275,9 +281,12 @@ async fn survey_and_recover(
         recovery.end_expired_drops().await;
         recovery.free_dropped_names(&named).await;
     }
-    if options.verify || !options.only.is_empty() {
+    if options.is_repair() {
         let is_undescribed = |(it, _): &&(Listing, State)| !described.contains(&it.id);
-        let at_first = recovery.inventory.values().filter(|(it, _)| named.contains_key(&it.id));
+        let at_first = recovery
+            .inventory
+            .values()
+            .filter(|(it, state)| named.contains_key(&it.id) || matches!(state, State::Dropped { .. }));
         recovery.repair_undescribed(at_first.filter(is_undescribed)).await;
         // A fork that was made meanwhile may have packs that its parent let go of before they were checked.
         let late = recovery.attempt("databases that were made meanwhile", recovery.latecomers(&named)).await;
@@ -299,6 +308,11 @@ fn ids(tips: &Tips) -> impl Iterator<Item = DatabaseId> {
 }
 
 impl Options {
+    /// Whether the databases that the cluster has are checked, and repaired. Nothing less makes up for a lost pack store.
+    fn is_repair(&self) -> bool {
+        self.verify || self.new_pack_store || !self.only.is_empty()
+    }
+
     fn includes(&self, name: &str) -> bool {
         self.only.is_empty() || self.only.iter().any(|only| only.as_str() == name)
     }
@@ -406,14 +420,15 @@ impl Recovery<'_> {
             self.report.borrow().recovered.iter().map(|it| it.name.clone()).collect();
         let was_live =
             |id| named.contains_key(&id) && matches!(self.inventory.get(&id), Some((_, State::Live)));
-        all.retain(|(it, _)| !was_live(it.id) && !recovered.contains(&it.name));
+        all.retain(|(it, state)| *state == State::Live && !was_live(it.id) && !recovered.contains(&it.name));
         Ok(all)
     }
 
     /// Checks the databases that the cluster has, but of which no source has a checkpoint.
     async fn repair_undescribed(&self, databases: impl Iterator<Item = &(Listing, State)>) {
         let listings = databases.filter(|(it, state)| {
-            *state == State::Live
+            (*state == State::Live
+                || matches!(state, State::Dropped { until, .. } if *until > self.now.certain))
                 && !self.down.contains_key(&it.group)
                 && self.options.includes(it.name.as_str())
         });

@@ -98,6 +98,14 @@ impl Recovery<'_> {
             }
             return Ok(Vec::new());
         };
+        let is_replaced =
+            |it: &Checkpoint| it.dropped().is_none() && it.retired.is_some_and(|it| !it.has_diverged);
+        if tips.iter().all(|(_, it)| is_replaced(it) && !self.options.names(it)) {
+            return Err(Error::Refused(format!(
+                "the backup's newest checkpoint of it is missing or damaged. For an earlier state, choose {}",
+                describe(history[0].1)
+            )));
+        }
         let is_held = |(source, tip): &&Tip| source.is_own && tip.hold() > Some(self.now.certain);
         if let Some((_, held)) = tips.iter().find(is_held)
             && !history.iter().any(|(source, _)| source.is_own)
@@ -186,7 +194,7 @@ impl Recovery<'_> {
         listing: &Listing,
         others: &Tips<'a>,
     ) -> Result<Vec<Plan<'a>>, Error> {
-        let is_repair = self.options.verify || !self.options.only.is_empty();
+        let is_repair = self.options.is_repair();
         if others.is_empty() {
             let age = Duration::from_micros(self.now.earliest.0.saturating_sub(listing.created.0));
             let may_have_none = self.options.dry_run && age < TO_FIRST_CHECKPOINT;

@@ -89,7 +89,10 @@ impl Node {
                 self.adopt(grant, database, checkpoint, copied_to).await?;
             }
             Request::Release(database) => self.release_packs(database).await?,
-            Request::NoteBackup { destination, age } => self.backups.note(destination, age).await?,
+            Request::NoteBackup { destination, age } => {
+                self.unless_any_is_lost().await?;
+                self.backups.note(destination, age).await?;
+            }
             Request::Time => {
                 let trusted_clock = self.archive.trusted_clock();
                 return Ok(Answer::Time {
@@ -155,6 +158,21 @@ impl Node {
             }
         }
         Ok((databases, None))
+    }
+
+    /// A commit store that has just been lost lists nothing, until the catalog has been given the pack store's names.
+    async fn unless_any_is_lost(&self) -> Result<(), Refusal> {
+        self.seeder.seed_if_due(Locator::start_of(0)).await?;
+        let mut names =
+            BTreeMap::from_iter(self.catalog.read_all().await?.into_iter().map(|it| (it.id, it.name)));
+        let mut after = Some(DatabaseId::default());
+        while after.is_some() {
+            let (databases, next) = self.inventory(after).await?;
+            databases.iter().for_each(|(listing, _)| _ = names.remove(&listing.id));
+            after = next;
+        }
+        let lost = names.into_values().next();
+        lost.map_or(Ok(()), |name| Err(Refusal::Invalid(format!("{name} is lost; run `pagefold recover`"))))
     }
 
     async fn replace_lost_store(

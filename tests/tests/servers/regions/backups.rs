@@ -130,3 +130,19 @@ fn the_backup_of_a_follower_succeeds_only_with_all_that_the_source_had_acknowled
     run(&fresh.url, &format!("recover --from {backup}"));
     assert_eq!([sum(&fresh, "shop"), sum(&fresh, "wiki")], [3, 4]);
 }
+
+#[test]
+fn of_two_checkpoints_of_an_idle_database_a_backup_keeps_the_later() {
+    let ([source, follower], _) = backed_up(&["a", "b", "c", "d", "e", "f", "g", "h"]);
+    let (_following, place) = (Following::start(&source.url, &follower.url), follower.path("backup"));
+    let back_up = |more: &str| {
+        run(&follower.url, &format!("backup --to {}{more}", place.display()));
+        let files = pagefold_tests::files_in(&place.join("checkpoints"));
+        Vec::from_iter(files.into_iter().map(|file| (std::fs::read(&file).unwrap(), file)))
+    };
+    let (earlier, later) = (back_up(""), back_up(" --verify"));
+    // As if the second run had yet to delete them.
+    earlier.iter().for_each(|(bytes, file)| std::fs::write(file, bytes).unwrap());
+    back_up("");
+    assert!(later.iter().all(|(_, file)| file.exists()));
+}
