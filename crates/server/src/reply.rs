@@ -12,7 +12,7 @@ use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, trans
 
 use crate::budget::Charge;
 use crate::overload::WorkPermit;
-use crate::region::Guard;
+use crate::region::LastCheck;
 use crate::stages::{Stage, StageTimer};
 use crate::throttle::Throttle;
 use crate::traffic::Traffic;
@@ -60,8 +60,8 @@ pub struct Reply {
     pub author: Author,
     /// And, for a commit, its room in the log.
     pub reservation: Option<Reservation>,
-    /// A commit is acknowledged only while this is sure that no other region has taken over.
-    pub guard: Option<Arc<Guard>>,
+    /// A commit is acknowledged only if this allows it.
+    pub last_check: Option<LastCheck>,
     pub timer: StageTimer,
     /// Where the size of its answer counts.
     pub traffic: Option<Arc<Traffic>>,
@@ -82,7 +82,7 @@ impl Reply {
             grant: None,
             process: None,
             reservation: None,
-            guard: None,
+            last_check: None,
             timer: StageTimer::start(),
             traffic: None,
             author: Author::default(),
@@ -131,9 +131,9 @@ impl Reply {
                 Err(Refusal::Abandoned)
             }
             Ok(Answer::Transaction(transaction::Answer::Saved { .. }))
-                if self.guard.as_ref().is_some_and(|guard| !guard.is_sure()) =>
+                if let Some(refusal) = self.last_check.as_ref().and_then(LastCheck::refusal) =>
             {
-                Err(Refusal::Abandoned)
+                Err(refusal)
             }
             Ok(Answer::Transaction(mut answer)) if self.empties_cache => {
                 version_4::empty_cache(&mut answer);

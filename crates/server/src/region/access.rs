@@ -9,7 +9,7 @@ use pagefold_protocol::region::Promotion;
 use pagefold_protocol::transaction::Answer;
 use pagefold_protocol::{At, Refusal};
 
-use super::Region;
+use super::{Guard, Region};
 use crate::owner::Owner;
 use crate::refusal;
 use crate::reply::Reply;
@@ -29,6 +29,23 @@ pub struct OwnerPart {
 impl OwnerPart {
     pub fn is_read_only(&self) -> bool {
         self.is_read_only.load(SeqCst)
+    }
+}
+
+/// Keeps a commit from being acknowledged if another region may have taken over since it came in.
+pub struct LastCheck {
+    guard: Arc<Guard>,
+    /// Whether the client asks what became of a commit. It takes no refusal of that for a word on the outcome.
+    is_question: bool,
+}
+
+impl LastCheck {
+    /// What to send in place of the news that it is saved. A client that gets no final answer can't even read.
+    pub fn refusal(&self) -> Option<Refusal> {
+        (!self.guard.is_sure()).then(|| match self.is_question && self.guard.has_lasting_doubt() {
+            true => Refusal::OutOfRange(DOUBT.into()),
+            false => Refusal::Abandoned,
+        })
     }
 }
 
@@ -86,7 +103,9 @@ impl Region {
 
     /// Gives back a step of a transaction as the owner is to carry it out, unless it has dealt with that itself.
     pub fn screen(&self, owner: &Arc<Owner>, step: Step, mut reply: Reply) -> Option<(Step, Reply)> {
-        reply.guard = matches!(step, Step::Commit(_)).then(|| self.guard.clone());
+        let is_question = matches!(step, Step::Commit(CommitStep::Resolve { .. }));
+        reply.last_check =
+            matches!(step, Step::Commit(_)).then(|| LastCheck { guard: self.guard.clone(), is_question });
         let refusal = match (self.unless_outdated(owner), owner.region.is_read_only(), step) {
             (Err(refusal), ..) => refusal,
             (_, false, Step::Commit(CommitStep::Save { .. })) if !self.guard.is_sure() => self.doubt(),

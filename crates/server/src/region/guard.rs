@@ -27,11 +27,13 @@ const FOR_EVER: u64 = u64::MAX;
 pub struct Guard {
     uptime: fn() -> Duration,
     sure_until: AtomicU64,
+    /// When [`Self::has_lasting_doubt`] was first asked in the present doubt.
+    asked_since: AtomicU64,
 }
 
 impl Guard {
     pub fn new(uptime: fn() -> Duration) -> Self {
-        Self { uptime, sure_until: FOR_EVER.into() }
+        Self { uptime, sure_until: FOR_EVER.into(), asked_since: FOR_EVER.into() }
     }
 
     pub fn now(&self) -> u64 {
@@ -41,6 +43,12 @@ impl Guard {
     pub fn is_sure(&self) -> bool {
         let until = self.sure_until.load(SeqCst);
         until == FOR_EVER || self.now() < until
+    }
+
+    /// For a server that is not sure: whether `pagefold follow` would have reassured it by now, after an ordinary restart.
+    pub fn has_lasting_doubt(&self) -> bool {
+        let now = self.now();
+        now.saturating_sub(self.asked_since.fetch_min(now, SeqCst)) > SURE_FOR / 2
     }
 
     /// For a server that has just learned of a follower, and may know of a moment at which there was none.
@@ -54,6 +62,7 @@ impl Guard {
 
     /// Takes note that the source had not been replaced at some moment since `since`.
     pub fn reassure(&self, since: u64) {
+        self.asked_since.store(FOR_EVER, SeqCst);
         self.sure_until.fetch_max(since.min(self.now()) + SURE_FOR, SeqCst);
     }
 }

@@ -25,8 +25,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-pub use self::access::OwnerPart;
-pub use self::guard::Guard;
+pub use self::access::{LastCheck, OwnerPart};
+use self::guard::Guard;
 #[cfg(test)]
 pub use self::recovered::Standing;
 use self::source::Pins;

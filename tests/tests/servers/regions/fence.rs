@@ -154,6 +154,8 @@ fn a_source_that_wakes_after_a_promotion_acknowledges_no_commit_that_was_under_w
     etcd.signal(Signal::CONT);
     source.signal(Signal::CONT);
     assert!(commit.join().unwrap().is_err());
+    let db = source.open("shop");
+    crate::eventually("it could be read", || db.execute_batch("SELECT count(*) FROM t").is_ok());
 }
 
 #[test]
