@@ -11,7 +11,7 @@
 Giving a copy its original's ids as ancestors was dropped on paper. It would not help clusters that are promoted already, and a follower that replaces a copy would have two databases with one first id.
 The first test of expiry failed by its own fault: twins share their packs in a backup, so those go only once the new region has rewritten them.
 
-The seeded walk in `regions/walk.rs` then found that a database still came back live if it was erased before its copy had all that the backup had. `follow` and `promote` now carry the source's tombstones over. Carrying only those of databases without a copy was tried first, and the walk still failed.
+The seeded walk in `regions/walk.rs` then found that a database still came back live if it was erased before its copy had all that the backup had. `follow` and `promote` now carry the source's tombstones over. Carrying only those of databases without a copy was tried first, and the walk still failed. It also found that a copy which arrives dropped has never been seen by an owner, so twins are ordered by how far the copy has heard.
 
 **Test.** The first five in `regions/backups.rs`.
 

@@ -120,13 +120,11 @@ impl Checkpoint {
         self.manifest.extras.gaps.last().is_some_and(|gap| gap.is_recovery() && gap.after == version)
     }
 
-    /// Whether a recovery or a promotion put this in `other`'s place after that was last seen. This need not have been
-    /// seen since.
+    /// Whether this was recovered or copied from `other` after that was last seen. This need not have been seen since.
     pub fn succeeds(&self, other: &Self) -> bool {
         if self.is_twin_of(other) {
-            let mirror = |it: &Self| it.manifest.extras.mirror;
-            let promoted = mirror(self).filter(|it| it.last.is_some()).map(|it| it.through);
-            return promoted > mirror(other).map(|it| it.through).max(Some(other.last_change()));
+            let heard = |it: &Self| it.manifest.extras.mirror.map(|mirror| mirror.through);
+            return heard(self) > heard(other).max(Some(other.last_change()));
         }
         let recovery = self.manifest.extras.gaps.iter().rfind(|gap| gap.is_recovery());
         self.ancestors().contains(&other.id)

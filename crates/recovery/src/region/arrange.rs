@@ -182,6 +182,8 @@ impl Pair {
             return self.follower.ask(Request::Abandon(id)).await.map(drop);
         }
         self.follower.ask(Request::Publish(id)).await?;
+        // This fails if the id had been adopted before the drop, and so is live now. The next census sees to that.
+        last_checkpoint(&self.follower, id).await?;
         // One that the source has recovered may lack some of the old copy's earlier commits.
         match prefix.filter(|_| checkpoint.ancestors().is_empty()) {
             Some(id) => Ok(self.follower.call(move |admin| admin.purge(id)).await?),

@@ -39,11 +39,12 @@ fn a_backup_that_goes_on_after_a_promotion_gives_back_the_new_regions_state() {
 }
 
 #[test]
-fn a_backup_learns_from_the_new_region_of_the_erasure_of_a_database_that_never_had_a_copy() {
+fn a_backup_learns_from_the_new_region_of_the_drop_of_a_database_that_never_had_a_copy() {
     let ([source, follower], backup) = backed_up(&["shop"]);
-    source.open("brief").run("CREATE TABLE t(a)");
+    ["brief", "dropped"].iter().for_each(|name| source.open(name).run("CREATE TABLE t(a)"));
     run(&source.url, &format!("backup --to {backup}"));
     run(&source.url, "drop brief --forever --yes");
+    run(&source.url, "drop dropped");
     run(&follower.url, "promote");
     run(&follower.url, &format!("backup --to {backup}"));
     let fresh = Pagefold::serve();
