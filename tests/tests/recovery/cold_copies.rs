@@ -129,7 +129,10 @@ fn an_erasure_fails_for_a_dropped_database_of_its_name_that_was_forgotten() {
     let erase = ["drop", "shop", "--forever", "--yes"];
     assert!(complaint(&pagefold, &erase).contains("was lost with the commit store"));
     pagefold.command(&["recover"]);
-    pagefold.command(&erase);
+    let complaint = complaint(&pagefold, &erase);
+    let id = complaint.split_once("--id ").unwrap().1.trim();
+    pagefold.command(&[&erase[..], &["--id", id]].concat());
+    assert!(names(&pagefold, &["--dropped"]).is_empty());
 }
 
 #[test]
