@@ -28,7 +28,7 @@ use tokio::sync::Notify;
 pub use self::access::{LastCheck, OwnerPart};
 use self::guard::Guard;
 #[cfg(test)]
-pub use self::recovered::Standing;
+pub use self::recovered::StoredTies;
 use self::source::Pins;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;

@@ -18,13 +18,13 @@ use crate::refusal;
 
 /// Who a cluster is to another region.
 #[derive(Serialize, Deserialize)]
-pub struct Standing {
+pub struct StoredTies {
     identity: u64,
     pub(super) ties: Ties,
 }
 
 /// What the last recovery has found in the pack store, if the commit store had lost it.
-pub(super) fn key(first: &Group) -> Key<'_, Standing> {
+pub(super) fn key(first: &Group) -> Key<'_, StoredTies> {
     Key::new(&first.records, "region-recovered".into())
 }
 
@@ -49,10 +49,9 @@ impl Node {
 
     /// It stores them in all the cells that it can, even if it fails.
     pub(super) async fn store_ties(&self) -> Result<(), Refusal> {
-        let standing = Standing { identity: self.region_identity().await?, ties: self.region.ties() };
-        let bytes = postcard::to_extend(&standing, Vec::new()).expect("our own types can be encoded");
-        let name =
-            |group| format!("{}/{:016x}-{:016x}", folder(group), standing.identity, standing.ties.serial);
+        let kept = StoredTies { identity: self.region_identity().await?, ties: self.region.ties() };
+        let bytes = postcard::to_extend(&kept, Vec::new()).expect("our own types can be encoded");
+        let name = |group| format!("{}/{:016x}-{:016x}", folder(group), kept.identity, kept.ties.serial);
         let names = Vec::from_iter(self.groups.all().iter().map(|group| name(group.number)));
         let puts = names.iter().map(|name| self.archive.pack_store().put(name, bytes.clone().into()));
         join_all(puts).await.into_iter().try_for_each(|put| put.map_err(later))
@@ -60,7 +59,7 @@ impl Node {
 
     /// Before a `lost` database comes back from this pack store, takes on the ties of the cluster that had it.
     pub(super) async fn recover_ties(&self, lost: DatabaseId) -> Result<(), Refusal> {
-        let (store, mut stored) = (self.archive.pack_store(), Vec::<Standing>::new());
+        let (store, mut stored) = (self.archive.pack_store(), Vec::<StoredTies>::new());
         let objects = store.list(&folder(self.groups.number_of(lost))).await.map_err(later)?;
         if objects.is_empty() {
             return Ok(());
@@ -85,18 +84,18 @@ impl Node {
         stored.retain(|it| it.ties.followed().is_none() || newest.mirrored_through().is_some());
         let peers =
             |ties: &Ties| [&ties.source, &ties.follower].map(|peer| peer.as_ref().map(|it| it.identity));
-        let is_ours = |it: &&Standing| {
+        let is_ours = |it: &&StoredTies| {
             it.identity == identity
                 || peers(&it.ties) != [None; 2] && (ties.serial == 0 || peers(&it.ties) == peers(&ties))
         };
-        let Some(standing) =
+        let Some(kept) =
             stored.iter().filter(is_ours).max_by_key(|it| (it.identity == identity, it.ties.is_fenced))
         else {
             return Ok(());
         };
-        if standing.identity != identity || standing.ties.serial > ties.serial {
-            key(&self.groups.first()).set(Some(standing)).await?;
-            self.region.learn(&standing.ties, None);
+        if kept.identity != identity || kept.ties.serial > ties.serial {
+            key(&self.groups.first()).set(Some(kept)).await?;
+            self.region.learn(&kept.ties, None);
         }
         // A group that is down gets no database either.
         join_all(self.groups.all().iter().map(|group| self.region.tell(group))).await.swap_remove(0)
