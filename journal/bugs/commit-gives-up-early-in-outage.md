@@ -1,0 +1,13 @@
+# A commit gave up after 8 seconds of an outage, whatever its timeout
+
+**Found by** an independent test of failover, on 5645dc8.
+
+**How it showed.** While etcd was restarted, a `COMMIT` was busy after about 8 s, though `PAGEFOLD_TIMEOUT` was 60 s.
+
+**Cause.** The log's writer gives up after 5 s. If the store had never taken the write, the owner answered with a refusal that clients take as final.
+
+**Fix.** It tells them to ask again.
+
+**Test.** `a_commit_that_the_store_never_took_is_to_be_sent_again`.
+
+**Cost.** If a store goes on refusing, a commit fails only after its whole timeout.
