@@ -10,6 +10,8 @@ puts the row back. It stayed away, so a later `UPDATE sqlite_sequence` changed n
 **Fix.** Sequences are merged only if every row of the snapshot is still there under its name. SQLite itself removes or renames one only with a change of the schema, which is a conflict anyway.
 The owner, a moving snapshot and an index that catches up all use the same check.
 
-**Test.** `a_sequence_that_is_deleted_by_hand_is_put_back_by_a_later_insert_of_no_rows`.
+A row that is added by hand had the like effect, if a migration made and dropped a table of that name. So a change of the schema is merged only if each new row has a table.
+
+**Test.** `a_sequence_that_is_deleted_by_hand_is_put_back_by_a_later_insert_of_no_rows`, and the test after it.
 
 **Cost.** Two more scans of that table at a merge. Deleting any row by hand makes the open large transactions that use `AUTOINCREMENT` lose.

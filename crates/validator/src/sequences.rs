@@ -3,8 +3,8 @@
 //! One leaf holds the sequences of all tables. Validated as a page, it would make any two transactions conflict that use
 //! AUTOINCREMENT, whatever their tables. SQLite itself goes through the names, and uses only the row of the table at hand.
 
-use pagefold_format::PageNo;
-use pagefold_format::tree::{self, Edits, SequenceRow, WorkBudget};
+use pagefold_format::tree::{self, Edits, Pages, SequenceRow, WorkBudget};
+use pagefold_format::{PageNo, schema_table};
 use pagefold_protocol::protection::SequenceUse;
 
 use super::outcome::RowEdits;
@@ -38,6 +38,7 @@ impl Validator {
         if !stale.iter().any(|page| is_its(*page)) || stale.contains(&PageNo::FIRST) {
             return Ok(());
         }
+        let changes_schema = proposal.changes_schema();
         let Proposal { footprint, writes, staged, rows, .. } = proposal;
         let fixed = &*staged | &footprint.freed | &footprint.allocated;
         if footprint.opaque || !rows.changes.is_empty() || !fixed.is_disjoint(&used.pages) {
@@ -52,6 +53,9 @@ impl Validator {
         });
         let names = SequenceRow::names(used.root, &mut snapshot).map_err(|_| conflict)?;
         drop(snapshot);
+        if changes_schema && self.are_all_of_tables(used.root, names.len(), past) != Ok(true) {
+            return Err(conflict);
+        }
         let edits = RowEdits::from(self.sequence_edits(&used, &names, past).map_err(blame(used.root))?);
         writes.retain(|write| !is_its(write.number));
         let is_taken = |page: PageNo| fixed.contains(page.0) || writes.iter().any(|it| it.number == page);
@@ -63,6 +67,20 @@ impl Validator {
         repairs.altered |= &used.pages;
         repairs.passed += 1;
         Ok(())
+    }
+
+    /// Whether each row after the first `known` has a table. A change of the schema may have made and dropped a table of any
+    /// other name, and would have taken its row along.
+    fn are_all_of_tables(&self, root: PageNo, known: usize, past: &impl Past) -> Result<bool, tree::Error> {
+        let names = SequenceRow::names(root, &mut WorkBudget::TRANSACTION.on(self.newest_pages(past)))?;
+        if names.len() <= known {
+            return Ok(true);
+        }
+        let mut pages = WorkBudget::TRANSACTION.on(self.newest_pages(past));
+        let schema = schema_table::rows(self.space.page_size(), |number| pages.page(number))?;
+        let tables: foldhash::HashSet<_> =
+            schema.iter().filter(|row| row.kind() == b"table").map(|row| row.name()).collect();
+        Ok(names[known..].iter().all(|(_, name)| tables.contains(&name[..])))
     }
 
     fn sequence_edits(

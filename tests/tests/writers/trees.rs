@@ -436,3 +436,20 @@ fn a_sequence_that_is_deleted_by_hand_is_put_back_by_a_later_insert_of_no_rows()
         assert_eq!(other.text(SEQUENCES), "big=4000,small=0");
     }
 }
+
+#[test]
+fn a_sequence_that_is_added_by_hand_goes_with_a_table_that_is_later_made_and_dropped() {
+    let (_pagefold, large, other) = shop();
+    let work = format!(
+        "BEGIN IMMEDIATE; {}; CREATE TABLE new(id INTEGER PRIMARY KEY AUTOINCREMENT); DROP TABLE new",
+        fill()
+    );
+    let (first, rest) = work.split_at(work.find("CREATE").unwrap());
+    large.run(first);
+    other.run("INSERT INTO sqlite_sequence VALUES ('new', 7)");
+    if let Err(error) = large.execute_batch(&format!("{rest}; COMMIT")) {
+        assert!(is_busy(&error), "{error}");
+        large.run(&format!("ROLLBACK; {work}; COMMIT"));
+    }
+    assert_eq!(other.text(SEQUENCES), "big=4000");
+}

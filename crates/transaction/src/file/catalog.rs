@@ -167,7 +167,15 @@ impl SequenceTable {
         read_trees(
             |number| context.page_of(later, number),
             |read| {
-                let pages = self.content(&mut *read)?.pages;
+                let Content { pages, rows } = self.content(&mut *read)?;
+                // A new row that has no table may have the name of one that the transaction has made and dropped.
+                if rows
+                    .iter()
+                    .skip(names.len())
+                    .any(|(_, (name, _))| self.tables.iter().all(|it| it.0 != name))
+                {
+                    return Err(tree::Error::Mismatch);
+                }
                 Ok((pages, used.edits(&names, WorkBudget::UNLIMITED.on(read), later.shape.page_size)?))
             },
         )
