@@ -7,6 +7,7 @@ pub mod admin;
 mod at;
 pub mod audit;
 mod bounded;
+pub mod conditions;
 pub mod fallbacks;
 pub mod feed;
 pub mod frame;

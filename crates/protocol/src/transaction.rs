@@ -8,6 +8,7 @@ use pagefold_format::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::conditions::{Bases, Conditions};
 use crate::protection::{PagesWanted, Protection, SequenceUse};
 use crate::rows::{Acquire, GrantedLocks, Needs, PredicateLock, Rows, ValidationMode};
 use crate::{At, Handle};
@@ -172,16 +173,40 @@ pub enum Request {
     CommitDiscarding(Commit, Box<PageSet>, Rows, Option<Box<SequenceUse>>),
     /// Tells what the connection's statements have cost. It needs no answer.
     ReportCosts(crate::usage::Costs),
+    /// Any commit, which also says what its pages were made from.
+    CommitFrom(Commit, Box<Conditions>),
+    /// As [`Request::Stage`], with the same.
+    StageFrom(Batch, Bases),
 }
 
 impl Request {
+    /// The oldest request that says all of a commit.
+    pub fn commit(commit: Commit, conditions: Conditions) -> Self {
+        if !conditions.bases.0.is_empty() {
+            return Self::CommitFrom(commit, conditions.into());
+        }
+        let Conditions { rows, sequences, discarded, is_exclusive, .. } = conditions;
+        let has_rows = !rows.ranges.is_empty() || !rows.max_rowids.is_empty() || !rows.changes.is_empty();
+        match (discarded, sequences) {
+            (Some(pages), sequences) => Self::CommitDiscarding(commit, pages, rows, sequences),
+            _ if is_exclusive => Self::CommitLocked(commit, rows),
+            (None, Some(used)) => Self::CommitSequences(commit, rows, used),
+            (None, None) if has_rows => Self::CommitRows(commit, rows),
+            (None, None) => Self::Commit(commit),
+        }
+    }
+
+    /// The same for a batch.
+    pub fn stage(batch: Batch, bases: Bases) -> Self {
+        if bases.0.is_empty() { Self::Stage(batch) } else { Self::StageFrom(batch, bases) }
+    }
+
     /// Whether it makes a commit, which keeps its connection's note.
     pub fn may_commit(&self) -> bool {
         use Request::*;
         match self {
-            Commit(_) | CommitRows(..) | CommitLocked(..) | CommitSequences(..) | CommitDiscarding(..) => {
-                true
-            }
+            Commit(_) | CommitRows(..) | CommitLocked(..) | CommitSequences(..) | CommitDiscarding(..)
+            | CommitFrom(..) => true,
             Begin { .. }
             | Fetch { .. }
             | Prefetch { .. }
@@ -190,6 +215,7 @@ impl Request {
             | Changed(..)
             | Stage(_)
             | StageNew(_)
+            | StageFrom(..)
             | Resolve { .. } => false,
             BeginWriting { .. }
             | AdvisoryLock(..)

@@ -82,13 +82,16 @@ impl<T: Borrow<transaction::Request>> Request<T> {
 
     /// What to send in its place to a server that lacks it, if there is another way.
     pub fn in_older_words(&self) -> Option<Request> {
-        version_4::write_request(self).or_else(|| version_5::write_request(self))
+        version_4::write_request(self)
+            .or_else(|| version_5::write_request(self))
+            .or_else(|| version_5::without_bases(self))
     }
 }
 
 impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
+            Self::CommitFrom(..) | Self::StageFrom(..) => ProtocolVersion::V6,
             Self::ReportCosts(_) => V5,
             Self::BeginWriting { needs, .. } => needs.since(),
             Self::Acquire(acquire) => acquire.needs.since(),

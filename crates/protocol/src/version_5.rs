@@ -1,7 +1,10 @@
 //! How version 5 says the things that version 6 has a message for.
 
+use std::borrow::Borrow;
+
 use crate::admin::Cluster;
-use crate::{Request, region};
+use crate::conditions::{Bases, Conditions};
+use crate::{Request, region, transaction};
 
 /// What to send a server of version 5 in place of a request that it lacks, if it has another way.
 pub fn write_request<T>(request: &Request<T>) -> Option<Request> {
@@ -14,4 +17,28 @@ pub fn write_request<T>(request: &Request<T>) -> Option<Request> {
         }
         _ => return None,
     })))
+}
+
+/// What to send in place of a request that names bases, to a server that checks none.
+pub(crate) fn without_bases<T: Borrow<transaction::Request>>(request: &Request<T>) -> Option<Request> {
+    Some(match request {
+        Request::Transaction(database, handle, step) => {
+            Request::Transaction(*database, *handle, step_without_bases(step.borrow())?)
+        }
+        Request::Noted(database, handle, note, step) => {
+            Request::Noted(*database, *handle, note.clone(), step_without_bases(step.borrow())?)
+        }
+        _ => return None,
+    })
+}
+
+fn step_without_bases(step: &transaction::Request) -> Option<transaction::Request> {
+    match step {
+        transaction::Request::CommitFrom(commit, conditions) => {
+            let conditions = Conditions { bases: Bases::default(), ..Conditions::clone(conditions) };
+            Some(transaction::Request::commit(commit.clone(), conditions))
+        }
+        transaction::Request::StageFrom(batch, _) => Some(transaction::Request::Stage(batch.clone())),
+        _ => None,
+    }
 }

@@ -14,6 +14,7 @@
 //! [`FileState`] is the part that is about pages, and has the one [`Status`]. [`RowTransaction`] is laid over it while
 //! statements are validated by their rows.
 
+mod bases;
 mod blocks;
 mod commit;
 mod error;

@@ -18,7 +18,7 @@ use crate::{
 pub struct Idle {
     snapshot: Snapshot,
     view: View,
-    read_set: ReadSet,
+    reads: PageSet,
     size: u64,
     was_writing: bool,
     open_spill_file: OpenSpillFile,
@@ -64,7 +64,7 @@ impl Idle {
     pub fn new(open_spill_file: OpenSpillFile) -> Self {
         let snapshot = Snapshot::default();
         let (view, size) = (View::exact(snapshot.shape, 0), snapshot.shape.file_size());
-        Self { snapshot, view, read_set: ReadSet::default(), size, was_writing: false, open_spill_file }
+        Self { snapshot, view, reads: PageSet::new(), size, was_writing: false, open_spill_file }
     }
 
     /// The version that was last read or committed.
@@ -102,8 +102,8 @@ impl Idle {
     pub fn begin(self, start: Start) -> Transaction {
         let Start { snapshot, headroom, validation_mode, .. } = start;
         let (view, read_set) = match self.keeps_cache(&start) {
-            true => (self.view, self.read_set),
-            false => (self.next_view(snapshot, headroom), ReadSet::default()),
+            true => (self.view, ReadSet::of_reads(self.reads)),
+            false => (self.next_view(snapshot, headroom), ReadSet::new(!start.is_reader)),
         };
         Transaction::new(snapshot, view, read_set, validation_mode, self.open_spill_file)
     }
@@ -164,13 +164,12 @@ impl Transaction {
 
     /// Drops the buffered writes and the snapshot.
     pub fn end(self) -> Idle {
-        let FileState { mut snapshot, mut view, mut read_set, write_set, is_writing, .. } = self.file;
+        let FileState { mut snapshot, mut view, read_set, write_set, is_writing, .. } = self.file;
         let (size, open_spill_file) = (view.shape().file_size(), write_set.blocks.open_spill_file());
-        read_set.release();
         if let Phase::PostCommit(cursor) = self.phase {
             (snapshot, view) = (cursor.saved, View::open(cursor.saved.shape, 0, view.change_counter()));
         }
-        Idle { snapshot, view, read_set, size, was_writing: is_writing, open_spill_file }
+        Idle { snapshot, view, reads: read_set.into_reads(), size, was_writing: is_writing, open_spill_file }
     }
 
     /// Its part that is about pages.

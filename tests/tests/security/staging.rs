@@ -2,8 +2,9 @@
 
 use std::time::Instant;
 
-use pagefold_format::{CommitId, Page, PageNo, PageSet, PageSize, Version};
+use pagefold_format::{CommitId, Delta, Page, PageNo, PageSet, PageSize, Version};
 use pagefold_protocol::admin::Manage;
+use pagefold_protocol::conditions::{Base, Bases, Conditions};
 use pagefold_protocol::frame::ONE_WAY;
 use pagefold_protocol::transaction::{
     Answer as Reply, BATCH_BYTES, Batch, Commit, Footprint, Request as Step,
@@ -134,5 +135,53 @@ fn upload_side_by_side(server: Guarded, hold_locks: bool) {
         // The server tries one more in each second.
         let most = BATCHES * (UPLOADS as u32 + began.elapsed().as_secs() as u32);
         assert!(wasted < most, "more was thrown away than there was to send");
+    }
+}
+
+const LEAF: PageNo = PageNo(2);
+
+/// Changes a row in the leaf as it was so many versions ago, and commits that on the newest. Returns the rows afterwards.
+fn commit_from(
+    age: u64,
+    is_staged: bool,
+    base_of: fn(PageNo, &[u8]) -> Base,
+) -> (Result<Answer, Refusal>, String) {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("db");
+    db.run("CREATE TABLE t(a); INSERT INTO t VALUES ('a'), ('b'); UPDATE t SET a = 'B' WHERE a = 'b'");
+    let mut client = Raw::connect(&pagefold, None);
+    let database = client.id_of("db");
+    let mut ask = |step| client.ask(&Request::Transaction(database, Handle(1), step));
+    let begun = ask(Step::Begin { at: At::Latest, seen: None, writer_hints: None, lookups: Vec::new() });
+    let Ok(Answer::Transaction(Reply::Begun { snapshot, epoch, .. })) = begun else { panic!("{begun:?}") };
+    let fetched = ask(Step::Fetch { snapshot: Version(snapshot.version.0 - age), page: LEAF });
+    let Ok(Answer::Transaction(Reply::Page(Some(base)))) = fetched else { panic!("{fetched:?}") };
+    let page = Page::from([&base.content[..base.content.len() - 1], b"A"].concat());
+    let bases = Bases(vec![(LEAF, base_of(LEAF, &base.content))]);
+
+    let (id, page_size, page_count) = (CommitId(1), snapshot.shape.page_size, snapshot.shape.page_count);
+    let snapshot = snapshot.version;
+    let footprint =
+        Footprint { snapshot, reads: [1, LEAF.0].into(), page_size, page_count, ..Footprint::default() };
+    let commit = Commit { id, epoch, seen: None, footprint, writes: Vec::new(), batches: is_staged.into() };
+    let outcome = if is_staged {
+        let batch = Batch { attempt: id, number: 0, snapshot, page_size, pages: vec![(LEAF, Some(page))] };
+        ask(Step::stage(batch, bases)).and(ask(Step::Commit(commit)))
+    } else {
+        let writes = vec![(LEAF, Delta::between(&base.content, &page))];
+        ask(Step::commit(Commit { writes, ..commit }, Conditions { bases, ..Conditions::default() }))
+    };
+    (outcome, db.text("SELECT group_concat(a) FROM t"))
+}
+
+#[test]
+fn a_change_to_an_older_content_of_a_page_is_never_applied() {
+    for is_staged in [false, true] {
+        for base_of in [Base::whole, Base::in_use] {
+            let (outcome, rows) = commit_from(0, is_staged, base_of);
+            assert!(outcome.is_ok() && rows == "A,B", "{outcome:?}, {rows}");
+            let (outcome, rows) = commit_from(1, is_staged, base_of);
+            assert!(matches!(outcome, Err(Refusal::Invalid(_))) && rows == "a,B", "{outcome:?}, {rows}");
+        }
     }
 }

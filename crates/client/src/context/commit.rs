@@ -6,8 +6,11 @@
 use std::time::Instant;
 
 use pagefold_format::{CommitId, PageNo, PageSet};
-use pagefold_protocol::rows::{MOST_RANGES, Rows};
-use pagefold_protocol::transaction::{AbortReason, Answer, Changes, Commit, Fetched, Request, Snapshot};
+use pagefold_protocol::conditions::Conditions;
+use pagefold_protocol::rows::MOST_RANGES;
+use pagefold_protocol::transaction::{
+    AbortReason, Answer, Batch, Changes, Commit, Fetched, Request, Snapshot,
+};
 use pagefold_protocol::{ProtocolVersion, version_4};
 use pagefold_transaction::{Conversion, EntryMaker, FileState, IndexBuild, Parcel, Plan, Saved, Transaction};
 
@@ -251,8 +254,15 @@ impl TransactionContext<'_> {
             }
             true => {
                 let (file, footprint) = (transaction.file(), plan.footprint().clone());
+                let request = |batch: Batch| {
+                    let numbers = batch.pages.iter().map(|(number, _)| *number);
+                    let bases = file
+                        .read_set()
+                        .bases(numbers.filter(|it| !plan.footprint().allocated.contains(it.0)));
+                    Request::stage(batch, bases)
+                };
                 let mut upload = Upload::new(
-                    Request::Stage,
+                    &request,
                     id,
                     file.snapshot().version,
                     plan.page_size(),
@@ -268,21 +278,21 @@ impl TransactionContext<'_> {
             Err(interruption) => return Ok(*interruption),
         };
         let (file, epoch, seen) = (transaction.file(), self.session.epoch, self.session.seen());
-        let commit = Commit { id, epoch, seen, footprint, writes, batches };
-        let Rows { ranges, max_rowids, changes } = plan.rows();
-        let request = match ranges.is_empty() && max_rowids.is_empty() && changes.is_empty() {
-            _ if let Some(pages) = discarded => {
-                Request::CommitDiscarding(commit, pages.into(), plan.rows().clone(), sequences.map(Box::new))
-            }
-            _ if self.reservation.is_insisted_on => Request::CommitLocked(commit, plan.rows().clone()),
-            _ if let Some(used) =
-                sequences.filter(|_| self.session.remote.version() >= ProtocolVersion::V5) =>
-            {
-                Request::CommitSequences(commit, plan.rows().clone(), used.into())
-            }
-            true => Request::Commit(commit),
-            false => Request::CommitRows(commit, plan.rows().clone()),
+        let mut replaced: PageSet = writes.iter().map(|(number, _)| number.0).collect();
+        replaced.extend(footprint.freed.iter().take_while(|_| batches == 0));
+        replaced -= &footprint.allocated;
+        // An index that has caught up has had its sequences made anew, from a later version.
+        sequences.iter().filter(|_| !makers.is_empty()).for_each(|used| replaced -= &used.pages);
+        let conditions = Conditions {
+            rows: plan.rows().clone(),
+            sequences: sequences
+                .filter(|_| self.session.remote.version() >= ProtocolVersion::V5)
+                .map(Box::new),
+            is_exclusive: self.reservation.is_insisted_on && discarded.is_none(),
+            discarded: discarded.map(Box::new),
+            bases: file.read_set().bases(replaced.iter().map(PageNo)),
         };
+        let request = Request::commit(Commit { id, epoch, seen, footprint, writes, batches }, conditions);
         let network = &self.session.process.network;
         let mut deadline =
             network.deadline().with_work(network.timeout.saturating_mul(parts_cut_off(file, plan)));

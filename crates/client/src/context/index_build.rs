@@ -56,7 +56,7 @@ impl TransactionContext<'_> {
     ) -> Result<u32, Box<Outcome>> {
         let snapshot = build.file().snapshot();
         let mut upload =
-            Upload::new(Request::StageNew, attempt, snapshot.version, snapshot.shape.page_size, was_full);
+            Upload::new(&Request::StageNew, attempt, snapshot.version, snapshot.shape.page_size, was_full);
         let (mut last_round, mut slow_rounds, mut is_last) = (Duration::MAX, 0, false);
         let (portion, mut last_left) = ((ROUND_BYTES / snapshot.shape.page_size.bytes()) as u64, u64::MAX);
         loop {

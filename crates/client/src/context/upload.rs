@@ -8,8 +8,8 @@ use crate::net::Outcome;
 use crate::session::ClientSession;
 
 /// The batches of one attempt.
-pub struct Upload {
-    request: fn(Batch) -> Request,
+pub struct Upload<'a> {
+    request: &'a dyn Fn(Batch) -> Request,
     attempt: CommitId,
     snapshot: Version,
     page_size: PageSize,
@@ -18,10 +18,10 @@ pub struct Upload {
     pub batches: u32,
 }
 
-impl Upload {
+impl<'a> Upload<'a> {
     /// If the owner `was_full`, the first batch is one page, so that it costs little to be put off again.
     pub fn new(
-        request: fn(Batch) -> Request,
+        request: &'a dyn Fn(Batch) -> Request,
         attempt: CommitId,
         snapshot: Version,
         page_size: PageSize,

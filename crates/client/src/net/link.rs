@@ -144,9 +144,9 @@ impl Link {
     }
 
     fn encode(&self, id: u32, request: &Request<impl Step>) -> Result<Vec<u8>, FrameError> {
-        match request.in_older_words() {
-            Some(older) if self.version < request.since() => frame::encode(id, &older),
-            _ => frame::encode(id, request),
+        match (self.version < request.since()).then(|| request.in_older_words()).flatten() {
+            Some(older) => frame::encode(id, &older),
+            None => frame::encode(id, request),
         }
     }
 

@@ -99,9 +99,11 @@ impl Owner {
             CommitStep::Changed(from, to) => {
                 self.later(reply, async move |owner| owner.changed(from, to).await)
             }
-            CommitStep::Stage { batch, is_new } => {
+            CommitStep::Stage { batch, bases, is_new } => {
                 let charge = reply.charge.take().expect("a batch is always charged");
-                self.later(reply, async move |owner| owner.stage(caller, limits, batch, is_new, charge).await)
+                self.later(reply, async move |owner| {
+                    owner.stage(caller, limits, batch, bases, is_new, charge).await
+                })
             }
             CommitStep::Save { commit, conditions } => {
                 reply.timer.set_out(Path::Commit);

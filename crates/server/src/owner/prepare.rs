@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pagefold_format::{PageNo, PageSet, Shape};
 use pagefold_history::{MOST_LISTED_FREE, Staged, Stored, offload};
+use pagefold_protocol::conditions::{Bases, Conditions};
 use pagefold_protocol::protection::{MOST_BYTES_BESIDE_DISCARDED, may_discard};
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, MaxRowid, RowidAllocation, Rows};
 use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAGES, Commit};
@@ -21,7 +22,6 @@ use crate::caller::Caller;
 use crate::limits::Limits;
 use crate::reader::behind;
 use crate::reply::Reply;
-use crate::request::Conditions;
 
 /// A commit with more stale pages than this isn't worth the reading. It will lose.
 const MOST_TO_RECONCILE: usize = 64;
@@ -184,6 +184,9 @@ impl Owner {
     ) {
         let (id, seen) = (commit.id, commit.seen);
         let Context { bases, staged, conditions, room } = context;
+        if let Err(refusal) = check_bases(&conditions.bases, replaced(&commit), &bases) {
+            return reply.refuse(refusal);
+        }
         let form = Form::of(&conditions.rows);
         match proposal(commit, bases, staged.as_ref(), conditions, limits.database_size) {
             Ok(mut proposal) => {
@@ -246,6 +249,25 @@ fn check_size(
     }
 }
 
+/// Fails if a client has worked from another content of one of these pages than is `stored` for its snapshot.
+///
+/// Validation says that a page is the same in the snapshot and in the newest version. Only this says that the client had that.
+pub(super) fn check_bases(
+    bases: &Bases,
+    numbers: impl IntoIterator<Item = PageNo>,
+    stored: &[Option<Stored>],
+) -> Result<(), Refusal> {
+    let mut pages = numbers.into_iter().zip(stored);
+    let Some((number, _)) = pages.find(|(number, it)| !bases.allows(*number, it.as_ref().map(|it| &it.page)))
+    else {
+        return Ok(());
+    };
+    tracing::warn!(page = number.0, "refused a commit that was made from another content of a page");
+    Err(Refusal::Invalid(format!(
+        "the commit was made from another content of page {number} than the database has; nothing was saved, and this is a bug in Pagefold"
+    )))
+}
+
 /// The pages that a commit rewrites and then those that it frees, apart from what it has staged.
 fn replaced(Commit { footprint, writes, batches, .. }: &Commit) -> impl Iterator<Item = PageNo> {
     let rewritten = writes.iter().map(|(page, _)| *page).filter(|page| !footprint.allocated.contains(page.0));
@@ -276,7 +298,7 @@ fn proposal(
             Rewrite { number, before, after, delta }
         });
     }
-    let Conditions { rows, sequences, discarded, is_exclusive } = conditions;
+    let Conditions { rows, sequences, discarded, is_exclusive, .. } = conditions;
     let mut checksum_change = staged.map(Staged::checksum_change).unwrap_or_default();
     let mut staged = match staged {
         None => {

@@ -3,6 +3,7 @@
 use pagefold_format::{CommitId, PageSet, PageSize, Version};
 use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
+use pagefold_protocol::conditions::Bases;
 use pagefold_protocol::protection::{MOST_DISCARDABLE, PagesWanted};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES,
@@ -25,6 +26,9 @@ const MOST_BUFFERED: usize = 32 << 20;
 const UNSAVED_SLACK_BYTES: u64 = 64 << 20;
 /// A concurrent writer sees a file that is padded by fewer pages than this, which never come to exist.
 const MOST_PADDING: u32 = 1 << 17;
+
+/// How many pages are in memory at a time, to be compared with their bases.
+const BASES_AT_ONCE: usize = 64;
 
 /// The batches that one caller has sent so far.
 pub struct Upload {
@@ -118,6 +122,7 @@ impl Owner {
         caller: Caller,
         limits: Limits,
         batch: Batch,
+        bases: Bases,
         is_new: bool,
         charge: Charge,
     ) -> Result<Answer, Refusal> {
@@ -125,7 +130,7 @@ impl Owner {
         if snapshot > self.history.head().version {
             return Err(behind());
         }
-        if pages.len() * page_size.bytes() > BATCH_BYTES {
+        if pages.len() * page_size.bytes() > BATCH_BYTES || bases.0.len() > pages.len() {
             return Err(Refusal::Invalid("a batch has too many pages".into()));
         }
         check_history(&self.history, self.limits_for(caller, limits))?;
@@ -173,6 +178,7 @@ impl Owner {
             .lock()
             .unsaved_uploads
             .add(bytes, limits.history_size.saturating_add(most).saturating_add(UNSAVED_SLACK_BYTES))?;
+        self.check_bases(&bases, snapshot).await?;
         self.zero_batch(&mut pages, &mut upload.staging);
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.progress.batches += 1;
@@ -181,6 +187,21 @@ impl Owner {
         }
         self.serving()?.uploads.insert(caller, upload);
         Ok(Answer::Staged)
+    }
+
+    /// Fails if a batch's pages were made from other contents than its snapshot has.
+    async fn check_bases(&self, bases: &Bases, snapshot: Version) -> Result<(), Refusal> {
+        for some in bases.0.chunks(BASES_AT_ONCE) {
+            let numbers: Vec<_> = some.iter().map(|(number, _)| *number).collect();
+            let stored = self
+                .history
+                .versions()
+                .read_many(&numbers, snapshot)
+                .await
+                .map_err(|error| self.failed(error))?;
+            super::prepare::check_bases(bases, numbers, &stored)?;
+        }
+        Ok(())
     }
 
     /// Makes a commit's batches durable, or returns `None` if they are not all here.

@@ -3,9 +3,10 @@
 use pagefold_access::Access;
 use pagefold_format::row::Chain;
 use pagefold_format::{CommitId, Epoch, PageNo, PageSet, Version};
+use pagefold_protocol::conditions::{Bases, Conditions};
 use pagefold_protocol::fallbacks::StatementCounts;
-use pagefold_protocol::protection::{PagesWanted, Protection, SequenceUse};
-use pagefold_protocol::rows::{Acquire, Needs, PredicateLock, Rows};
+use pagefold_protocol::protection::{PagesWanted, Protection};
+use pagefold_protocol::rows::{Acquire, Needs, PredicateLock};
 use pagefold_protocol::transaction::{
     AdvisoryLock, Batch, Commit, Footprint, HeldLock, Lookup, PREFETCH_BYTES, Position, Request, WriterHints,
 };
@@ -51,23 +52,12 @@ pub enum Turn {
     Reclaim(HeldLock),
 }
 
-/// What a commit counts on, and changes, apart from its pages.
-#[derive(Default)]
-pub struct Conditions {
-    pub rows: Rows,
-    pub sequences: Option<Box<SequenceUse>>,
-    /// Present if its staged pages are all new: those that it has no use for.
-    pub discarded: Option<Box<PageSet>>,
-    /// Whether it must fail if the writer has lost the exclusive lock and another has committed.
-    pub is_exclusive: bool,
-}
-
 /// It prepares a commit, makes it, or asks what became of it.
 #[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum CommitStep {
     SetAside(PagesWanted),
     Changed(Version, Version),
-    Stage { batch: Batch, is_new: bool },
+    Stage { batch: Batch, bases: Bases, is_new: bool },
     Save { commit: Commit, conditions: Conditions },
     Resolve { id: CommitId, snapshot: Version, epoch: Epoch },
 }
@@ -218,8 +208,10 @@ impl Step {
                 };
                 (Self::Commit(CommitStep::SetAside(wanted)), profile)
             }
-            Request::Stage(batch) => Self::stage(batch, false),
-            Request::StageNew(batch) => Self::stage(batch, true),
+            Request::Stage(batch) => Self::stage(batch, Bases::default(), false),
+            Request::StageFrom(batch, bases) => Self::stage(batch, bases, false),
+            Request::CommitFrom(commit, conditions) => Self::save(commit, *conditions, prices),
+            Request::StageNew(batch) => Self::stage(batch, Bases::default(), true),
             Request::Commit(commit) => Self::save(commit, Conditions::default(), prices),
             Request::CommitRows(commit, rows) => {
                 Self::save(commit, Conditions { rows, ..Conditions::default() }, prices)
@@ -262,25 +254,26 @@ impl Step {
         }
     }
 
-    fn stage(batch: Batch, is_new: bool) -> (Self, Profile) {
+    fn stage(batch: Batch, bases: Bases, is_new: bool) -> (Self, Profile) {
         let profile = Profile {
             needs_the_present: true,
             owed: Owed::ToAnyHolder,
-            bytes: size_of_batch(&batch),
+            bytes: size_of_batch(&batch) + bases.bytes(),
             is_timed: false,
             ..ABOUT_A_COMMIT.at(batch.snapshot)
         };
-        (Self::Commit(CommitStep::Stage { batch, is_new }), profile)
+        (Self::Commit(CommitStep::Stage { batch, bases, is_new }), profile)
     }
 
     fn save(commit: Commit, conditions: Conditions, prices: Prices) -> (Self, Profile) {
-        let Conditions { rows, sequences, discarded, is_exclusive } = &conditions;
+        let Conditions { rows, sequences, discarded, is_exclusive, bases } = &conditions;
         let profile = Profile {
             // The application of one that insists on the exclusive lock hears if it fails.
             owed: if *is_exclusive { Owed::ToPredicateHolder } else { Owed::ToAnyHolder },
             may_grow_file: true,
             work: Some((Work::Commits, size_in_log(&commit, rows))),
             bytes: prices.commit(&commit, rows)
+                + bases.bytes()
                 + discarded.as_deref().map_or(0, size_of_set)
                 + sequences.as_deref().map_or(0, |it| size_of_set(&it.pages) + it.row_bytes()),
             ..TURN.at(commit.footprint.snapshot)

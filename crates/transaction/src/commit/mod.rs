@@ -15,6 +15,7 @@ use pagefold_protocol::transaction::{BATCH_BYTES, BATCH_PAGES, Footprint, MOST_C
 pub use self::conversion::Conversion;
 pub use self::index_build::{EntryMaker, IndexBuild, IndexCommit};
 pub use self::plan::Plan;
+use crate::bases::MOST_COMMITTED;
 use crate::file::RowReads;
 use crate::post_commit::{PostCommitCursor, Proof};
 use crate::status::Mode;
@@ -245,8 +246,12 @@ impl Plan {
     /// Has the transaction go on from a version of which SQLite's whole cache is true.
     fn succeed(self, transaction: &mut Transaction, snapshot: Snapshot) {
         let anchors = transaction.rows().map(|rows| rows.anchors(&transaction.file)).unwrap_or_default();
+        let numbers = self.written.range(PageNo::FIRST.0 + 1..).take(MOST_COMMITTED).map(PageNo);
+        let pages: Vec<_> =
+            numbers.filter_map(|it| Some((it, self.page(&transaction.file, it).ok()?))).collect();
         self.carry_on(transaction);
         transaction.file.read_set.renew(&anchors);
+        pages.into_iter().for_each(|(number, page)| transaction.file.read_set.note_committed(number, page));
         transaction.file.snapshot = snapshot;
     }
 
@@ -263,7 +268,8 @@ impl Plan {
         (*phase, file.can_move, file.catalog, file.spared) = (Phase::Pages, false, None, None);
         file.status.degrade(Mode::Pages);
         file.view.keep(&self.header, self.first_page, self.free_list);
-        file.read_set.keep(self.footprint.reads | self.written);
+        let changed = &self.written | &self.footprint.freed;
+        file.read_set.keep(self.footprint.reads | self.written, &changed);
         file.write_set.take(file.view.shape())
     }
 }

@@ -131,3 +131,15 @@ fn after_a_commit_that_others_came_before_a_cursor_reads_only_what_they_left_alo
     assert!(matches!(transaction.begin_write(), Err(Error::Busy(_))));
     assert_eq!(transaction.end().snapshot().version, Version(2));
 }
+
+#[test]
+fn a_commit_names_the_content_that_sqlite_had_even_if_its_snapshot_was_moved_wrongly() {
+    let mut owner = Owner::new();
+    let mut transaction = begin(owner.writer());
+    let given = owner.read(&mut transaction, A).unwrap();
+    owner.next_turn = Some(Ok(owner.update(A, 2, 5)));
+    owner.read(&mut transaction, B).unwrap();
+    assert_eq!(transaction.latest(), owner.head());
+    let base = pagefold_protocol::conditions::Base::whole(A, &given);
+    assert_eq!(transaction.file().read_set().bases([A]).0, [(A, base)]);
+}

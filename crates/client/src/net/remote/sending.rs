@@ -48,7 +48,7 @@ impl Remote {
             Request::Manage(..) | Request::Counted(..) => self.route.poll_link(&self.network, deadline),
             _ => self.link_for_snapshot(deadline),
         })?;
-        if request.oldest_server() > link.version {
+        if request.since() > link.version && request.oldest_server() > link.version {
             return Poll::Ready(Err(Error::refused(link.too_old(), &self.route.name)));
         }
         if begins {
