@@ -135,8 +135,9 @@ fn the_backup_of_a_follower_succeeds_only_with_all_that_the_source_had_acknowled
 #[test]
 fn of_two_checkpoints_of_an_idle_database_a_backup_keeps_the_later() {
     let ([source, follower], _) = backed_up(&["a", "b", "c", "d", "e", "f", "g", "h"]);
-    let (_following, place) = (Following::start(&source.url, &follower.url), follower.path("backup"));
+    let (following, place) = (Following::start(&source.url, &follower.url), follower.path("backup"));
     let back_up = |more: &str| {
+        (0..2).for_each(|_| _ = following.catch_up());
         run(&follower.url, &format!("backup --to {}{more}", place.display()));
         let files = pagefold_tests::files_in(&place.join("checkpoints"));
         Vec::from_iter(files.into_iter().map(|file| (std::fs::read(&file).unwrap(), file)))
