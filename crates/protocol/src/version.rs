@@ -58,7 +58,10 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
             Self::Cluster(Cluster::Usage(_)) | Self::Manage(_, Manage::Usage) => V5,
             Self::Cluster(Cluster::Region(
-                region::Request::ChangeFrom(..) | region::Request::Seal(_) | region::Request::Redate(..),
+                region::Request::ChangeFrom(..)
+                | region::Request::Seal(_)
+                | region::Request::Redate(..)
+                | region::Request::KeepTombstone(_),
             )) => ProtocolVersion::V6,
             Self::Cluster(Cluster::Region(_)) | Self::Manage(_, Manage::Region(_)) => V5,
             Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
