@@ -218,6 +218,18 @@ fn import_refuses_what_is_not_a_sound_database_and_creates_nothing() {
 }
 
 #[test]
+fn a_log_that_cannot_be_examined_is_not_taken_for_none() {
+    let pagefold = Pagefold::serve();
+    drop(local(&pagefold, "file", ""));
+    pagefold.open("shop").run("CREATE TABLE t(a)");
+    // Nobody can examine a link to itself.
+    symlink("file-wal", pagefold.path("file-wal")).unwrap();
+    for words in [&["import", "file", "other"][..], &["export", "--force", "shop", "file"]] {
+        assert_refused(pagefold.client(binary()).args(words), "cannot examine");
+    }
+}
+
+#[test]
 fn neither_import_nor_export_replaces_what_exists() {
     let pagefold = Pagefold::serve();
     drop(local(&pagefold, "file", ""));

@@ -46,7 +46,7 @@ impl Source {
         // SQLite looks for side files beside a link's target.
         let original = resolve(file)?;
         ensure!(original.is_file(), "it is not a file");
-        let seen = fingerprint(&original);
+        let seen = fingerprint(&original)?;
         let start = start_of(&original)?;
         if start.is_empty() && seen[1..].iter().all(Option::is_none) {
             return Self::empty(original, seen);
@@ -91,7 +91,7 @@ impl Source {
     /// We take no locks, since even a reader of a write-ahead log writes beside it. We look instead.
     pub fn ensure_unchanged(&self) -> anyhow::Result<()> {
         ensure!(
-            fingerprint(&self.original) == self.seen,
+            fingerprint(&self.original)? == self.seen,
             "it changed while it was being read; stop its writers, or import a copy made by `VACUUM INTO`"
         );
         Ok(())
@@ -141,7 +141,7 @@ impl Source {
         }
         for suffix in [""].into_iter().chain(SIDE_FILES) {
             let from = with_suffix(&self.original, suffix);
-            if is_present(&from) {
+            if is_present(&from)? {
                 let mut from = open(&from, File::options().read(true))?;
                 io::copy(&mut from, &mut File::create(with_suffix(&self.path, suffix))?)
                     .context("cannot make a working copy; set TMPDIR to a folder with room for it")?;
@@ -231,12 +231,26 @@ impl Scratch {
 type Stamp = (u64, u64, SystemTime);
 
 /// The stamps of a database and of each side file.
-fn fingerprint(path: &Path) -> Vec<Option<Stamp>> {
+fn fingerprint(path: &Path) -> anyhow::Result<Vec<Option<Stamp>>> {
     let stamp = |suffix| {
-        let metadata = fs::metadata(with_suffix(path, suffix)).ok()?;
-        Some((metadata.len(), metadata.ino(), metadata.modified().ok()?))
+        let Some(metadata) = examine(&with_suffix(path, suffix))? else { return Ok(None) };
+        Ok(Some((metadata.len(), metadata.ino(), metadata.modified()?)))
     };
     [""].into_iter().chain(SIDE_FILES).map(stamp).collect()
+}
+
+/// A file's metadata, unless there is known to be no such file.
+pub fn examine(path: &Path) -> anyhow::Result<Option<fs::Metadata>> {
+    match fs::metadata(path) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename) => {
+            Ok(None)
+        }
+        found => found.map(Some).with_context(|| format!("cannot examine {}", path.display())),
+    }
+}
+
+pub fn has_content(path: &Path) -> anyhow::Result<bool> {
+    Ok(examine(path)?.is_some_and(|metadata| metadata.len() > 0))
 }
 
 /// Where a path leads. An application may be able to write the folder, and must not borrow the operator's rights with a link.
@@ -264,15 +278,17 @@ pub fn open(path: &Path, options: &mut OpenOptions) -> anyhow::Result<File> {
 }
 
 /// Whether a database has this part. The folder that `pagefold run` puts in a log's place is none.
-pub fn is_present(part: &Path) -> bool {
-    part.metadata().is_ok_and(|it| !it.is_dir())
+pub fn is_present(part: &Path) -> anyhow::Result<bool> {
+    Ok(examine(part)?.is_some_and(|it| !it.is_dir()))
 }
 
 /// A hash of those files that exist, of the ones that have these suffixes to a resolved path.
 pub fn hash(path: &Path, suffixes: &[&str]) -> anyhow::Result<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
-    for part in suffixes.iter().map(|suffix| with_suffix(path, suffix)).filter(|part| is_present(part)) {
-        hasher.update_reader(open(&part, File::options().read(true))?)?;
+    for part in suffixes.iter().map(|suffix| with_suffix(path, suffix)) {
+        if is_present(&part)? {
+            hasher.update_reader(open(&part, File::options().read(true))?)?;
+        }
     }
     Ok(hasher.finalize())
 }

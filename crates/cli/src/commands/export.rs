@@ -15,7 +15,7 @@ use rustix::fs::{Advice, fadvise};
 
 use crate::options::{When, busy_handler};
 use crate::output;
-use crate::source::SIDE_FILES;
+use crate::source::{SIDE_FILES, examine, has_content};
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// How many chunks are asked for at once. The owner unpacks each on one core.
@@ -42,11 +42,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
-    let has_content = |path: &Path| path.metadata().is_ok_and(|metadata| metadata.len() > 0);
-    ensure!(!file.exists() || file.is_file(), "that is not a regular file; name a new one");
-    ensure!(*force || !has_content(file), "the file exists; choose another, or pass --force to replace it");
+    ensure!(examine(file)?.is_none_or(|it| it.is_file()), "that is not a regular file; name a new one");
+    ensure!(*force || !has_content(file)?, "the file exists; choose another, or pass --force to replace it");
     for side_file in SIDE_FILES.map(|suffix| with_suffix(file, suffix)) {
-        ensure!(!has_content(&side_file), "SQLite would apply {} to it; move that away", side_file.display());
+        ensure!(
+            !has_content(&side_file)?,
+            "SQLite would apply {} to it; move that away",
+            side_file.display()
+        );
     }
 
     let mut source = open(Client::from_env()?, name, when.at())?;

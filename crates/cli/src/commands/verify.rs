@@ -11,7 +11,7 @@ use pagefold_inspect::proof::{Chain, Checked, check_chain, check_file, check_pag
 
 use crate::options::{When, admin};
 use crate::output::{self, Format, print};
-use crate::source::SIDE_FILES;
+use crate::source::{SIDE_FILES, has_content};
 
 /// Check one version against the digest of its commit: as the pack store has it, or as a file does
 #[derive(clap::Args)]
@@ -129,8 +129,11 @@ fn compare(inspector: Inspector, commit: &Attested, path: &Path) -> anyhow::Resu
     // SQLite looks for side files beside a link's target.
     let path = path.canonicalize()?;
     for side_file in SIDE_FILES.map(|suffix| with_suffix(&path, suffix)) {
-        let has_content = side_file.metadata().is_ok_and(|metadata| metadata.len() > 0);
-        ensure!(!has_content, "SQLite would apply {} to it, so it is not what it seems", side_file.display());
+        ensure!(
+            !has_content(&side_file)?,
+            "SQLite would apply {} to it, so it is not what it seems",
+            side_file.display()
+        );
     }
     let progress = output::progress("verifying", commit.entry.shape.file_size());
     Ok(check_file(inspector, commit, File::open(path)?, |done| progress.set_position(done))?)

@@ -48,7 +48,7 @@ impl Retiring {
         let folder = File::open(self.path.parent().context("it has no folder")?)?;
         for suffix in SIDE_FILES.into_iter().chain([""]) {
             let from = with_suffix(&self.path, suffix);
-            if source::is_present(&from) {
+            if source::is_present(&from)? {
                 self.keep(&from, &with_suffix(&kept, suffix)).context("cannot keep a copy beside it")?;
             }
         }
