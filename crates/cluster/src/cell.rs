@@ -1,7 +1,6 @@
 //! A cell: some tens of machines with a Ceph and etcd groups of their own. It needs nothing from any other.
 
 use std::collections::BTreeSet;
-use std::fs;
 
 use anyhow::{Result, ensure};
 use uuid::Uuid;
@@ -89,11 +88,14 @@ impl<'a> Cell<'a> {
 /// Fails if a machine's data belongs to another cell. Its etcd groups' packs would be looked for in the wrong place.
 pub fn check_unmoved(machine: &Machine) -> Result<()> {
     let mark = machine.data.join(PLAIN_MARK);
-    let text =
-        files::read_checked(&machine.data.join(CHECKED_MARK)).or_else(|| fs::read_to_string(&mark).ok());
+    let text = match files::read_checked(&machine.data.join(CHECKED_MARK))? {
+        None => files::read_text(&mark)?,
+        checked => checked,
+    };
     let recorded = text.and_then(|text| text.trim().parse().ok());
     // The previous release had one cell, and left no mark.
-    let was = recorded.or((!mark.exists() && machine.data.join("nodes.json").exists()).then_some(0));
+    let was = recorded
+        .or((!files::exists(&mark)? && files::may_exist(&machine.data.join("nodes.json"))).then_some(0));
     if let Some(was) = was {
         let (folder, cell) = (machine.data.display(), machine.cell);
         ensure!(

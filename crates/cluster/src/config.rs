@@ -117,6 +117,7 @@ fn lay_out(config: Config) -> Result<Plan> {
         own_etcd: config.etcd,
         own_packs: config.packs,
         retirements: Vec::new(),
+        retired_voters: Vec::new(),
         file: None,
         secret: None,
         advertise_offset: 0,

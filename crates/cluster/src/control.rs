@@ -27,13 +27,14 @@ fn release_note(node: &Node) -> PathBuf {
 }
 
 /// The release of its program under which a node last worked, or was given a new folder.
-pub fn last_release(node: &Node) -> Option<String> {
+pub fn last_release(node: &Node) -> Result<Option<String>> {
     files::read_checked(&release_note(node))
 }
 
 /// For a node that works.
 pub fn note_release(node: &Node) -> Result<()> {
-    let release = node.state.borrow().release.clone().filter(|it| Some(it) != last_release(node).as_ref());
+    let last = last_release(node)?;
+    let release = node.state.borrow().release.clone().filter(|it| Some(it) != last.as_ref());
     release.map_or(Ok(()), |release| files::write_checked(&release_note(node), &release))
 }
 
@@ -46,14 +47,13 @@ pub fn check_kind(node: &Node) -> Result<()> {
         Role::Osd => kinds[2],
         Role::Server | Role::Mgr | Role::Gateway => return Ok(()),
     };
-    match kinds.into_iter().find(|kind| *kind != own && node.folder().join(kind.0).exists()) {
-        Some((_, kind)) => {
-            bail!(
-                "its folder has the data of {kind}, and is kept as it is; mount the right disk there, or empty it"
-            )
-        }
-        None => Ok(()),
+    for (file, kind) in kinds.into_iter().filter(|kind| *kind != own) {
+        ensure!(
+            !files::exists(&node.folder().join(file)).context("its folder cannot be read")?,
+            "its folder has the data of {kind}, and is kept as it is; mount the right disk there, or empty it"
+        );
     }
+    Ok(())
 }
 
 /// Empties a node's folder, for the installed release to fill.
@@ -93,7 +93,11 @@ pub async fn passes(node: &Node, control: impl Future<Output = Result<()>>) -> b
 async fn check_surroundings(node: &Node) -> Result<()> {
     // A program may refuse what another release of it has written.
     let installed = process::release(node.me.role).await?;
-    ensure!(installed == last_release(node), "it has not yet worked under {}", installed.unwrap_or_default());
+    ensure!(
+        installed == last_release(node)?,
+        "it has not yet worked under {}",
+        installed.unwrap_or_default()
+    );
     for port in node.me.port..node.me.port + node.me.role.ports() {
         let address = format!("{}:{port}", node.machine().nearest_host());
         TcpListener::bind(address).with_context(|| format!("it cannot listen on port {port}"))?;

@@ -1,7 +1,7 @@
 //! Small changes to files that must survive a power loss.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -28,6 +28,41 @@ pub fn unless_damaged<T: Default>(read: io::Result<T>) -> io::Result<T> {
         Err(error) if is_damage(&error) => Ok(T::default()),
         read => read,
     }
+}
+
+/// What was read, or nothing if there is known to be no such file.
+pub fn unless_absent<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    use ErrorKind::{IsADirectory, NotADirectory, NotFound};
+    match read {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | IsADirectory) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// Unlike [`Path::exists`], it fails if that can't be told.
+pub fn exists(path: &Path) -> io::Result<bool> {
+    Ok(unless_absent(fs::metadata(path))?.is_some())
+}
+
+/// False only if there is known to be no such file.
+pub fn may_exist(path: &Path) -> bool {
+    exists(path).unwrap_or(true)
+}
+
+/// Whether a node's folder has something that can't be read, so that it may be less empty than it seems.
+pub fn has_unreadable(path: &Path) -> bool {
+    let look = || {
+        let kind = fs::metadata(path)?;
+        if kind.is_dir() {
+            let paths = fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+            return Ok(paths.iter().any(|it| is_nodes_own(it) && has_unreadable(it)));
+        }
+        if kind.is_file() {
+            io::copy(&mut File::open(path)?.take(1), &mut io::sink())?;
+        }
+        Ok(false)
+    };
+    unless_absent(look()).map_or(true, |found| found == Some(true))
 }
 
 pub fn create_folder(folder: &Path) -> Result<()> {
@@ -68,11 +103,18 @@ pub fn write_checked(path: &Path, text: &str) -> Result<()> {
     replace(path, format!("{text}\n{}", blake3::hash(text.as_bytes())).as_bytes())
 }
 
-/// What [`write_checked`] stored, unless it is missing or damaged.
-pub fn read_checked(path: &Path) -> Option<String> {
-    let stored = fs::read_to_string(path).ok()?;
-    let (text, checksum) = stored.split_once('\n')?;
-    (blake3::hash(text.as_bytes()).to_hex().as_str() == checksum).then(|| text.into())
+/// What [`write_checked`] stored, unless it is missing or fails its checksum.
+pub fn read_checked(path: &Path) -> Result<Option<String>> {
+    Ok(read_text(path)?.and_then(|stored| {
+        let (text, checksum) = stored.split_once('\n')?;
+        (blake3::hash(text.as_bytes()).to_hex().as_str() == checksum).then(|| text.into())
+    }))
+}
+
+/// A file's text, unless there is no such file.
+pub fn read_text(path: &Path) -> Result<Option<String>> {
+    let bytes = unless_absent(fs::read(path)).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).into()))
 }
 
 /// Gives a file new content in one step.

@@ -63,8 +63,12 @@ impl Plan {
 pub async fn locate(plan: &mut Plan, here: usize) -> Result<()> {
     let cell: Vec<_> = plan.cell(here).machines().collect();
     let path = plan.machines[here].data.join("addresses");
-    let mut kept: BTreeMap<String, IpAddr> =
-        files::read_checked(&path).and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default();
+    // Without them it only waits for the names to be looked up.
+    let mut kept: BTreeMap<String, IpAddr> = files::read_checked(&path)
+        .ok()
+        .flatten()
+        .and_then(|text| serde_json::from_str(&text).ok())
+        .unwrap_or_default();
     let votes = |machine: &usize| plan.nodes.iter().any(|node| node.machine == *machine && node.role.votes());
     let needed: Vec<_> = cell.iter().copied().filter(votes).chain([here]).collect();
     loop {

@@ -32,6 +32,7 @@ mod retire;
 mod retirement;
 mod secret;
 mod server;
+mod succession;
 mod supervisor;
 mod vitals;
 

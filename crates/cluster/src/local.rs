@@ -73,6 +73,7 @@ impl Local {
             own_etcd: self.etcd.clone(),
             own_packs: self.packs()?,
             retirements: Vec::new(),
+            retired_voters: Vec::new(),
             file: None,
             secret: None,
             advertise_offset: 0,

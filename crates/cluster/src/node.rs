@@ -11,6 +11,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::process::Command;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+use uuid::Uuid;
 
 use crate::cell::Cell;
 use crate::erasure::{Failure, Failures};
@@ -18,9 +19,9 @@ use crate::home::Home;
 use crate::links::Links;
 use crate::plan::{Machine, NodePlan, Role};
 use crate::process::Daemon;
-use crate::rejoin::{self, Admission, Disk, Position, ReplicaPosition};
+use crate::rejoin::{self, Admission, Disk, Lineage, Position, ReplicaPosition};
 use crate::retirement::CurrentPlan;
-use crate::{ceph, control, etcd, files, parting, process, report, server};
+use crate::{ceph, control, etcd, files, parting, process, report, server, succession};
 
 const PROOF_LIMIT: Duration = Duration::from_secs(3);
 /// Within this, `pagefold status` can still say which node it was that gave no answer.
@@ -94,6 +95,11 @@ pub trait Service: Send + Sync {
         bail!("{} does not vote", node.me.name)
     }
 
+    /// For a voter, which group its disk belongs to.
+    async fn lineage(&self, _node: &Node) -> Result<Lineage> {
+        Ok(Lineage::default())
+    }
+
     /// For a stopped voter, extends its log with as much of a damaged peer's as fits on to it.
     async fn salvage(&self, _node: &Node, _source: &NodePlan) -> Result<()> {
         Ok(())
@@ -121,6 +127,8 @@ pub struct State {
     pub dispute: Option<String>,
     /// See [`ReplicaPosition::salvaged`].
     pub salvaged: Position,
+    /// See [`ReplicaPosition::seed`]. It serves for one founding only.
+    pub seed: String,
     /// What another voter said of its disk as it stopped.
     pub note: Option<parting::Note>,
     /// What it is waiting for.
@@ -155,7 +163,8 @@ impl Node {
             Role::Osd => Box::new(ceph::Osd::default()),
             Role::Gateway => Box::new(ceph::Gateway::default()),
         };
-        Self { plan, me, links, state: watch::Sender::default(), home, service }
+        let state = watch::Sender::new(State { seed: Uuid::new_v4().to_string(), ..State::default() });
+        Self { plan, me, links, state, home, service }
     }
 
     pub fn machine(&self) -> &Machine {
@@ -181,6 +190,7 @@ impl Node {
         tokio::select! {
             () = self.keep_running(&mut daemon) => {}
             never = self.service.tend(self) => match never {},
+            never = succession::keep_witnessing(self), if self.me.role.votes() => match never {},
             () = stop => {}
         }
         let sole_peer = parting::sole_peer(self).await;
@@ -212,11 +222,34 @@ impl Node {
 
     pub async fn replica_position(&self) -> Result<ReplicaPosition> {
         let disk = self.service.disk(self).await?;
-        let State { admitted: running, failing, cannot_write, salvaged, .. } = *self.state.borrow();
-        let (founded, failing) = (self.founded_mark().exists(), failing || cannot_write);
-        let (name, cut_off_from) = (self.me.name.clone(), self.cut_off_from(&self.me));
-        let keeps_note = self.state.borrow().note.is_some();
-        Ok(ReplicaPosition { name, disk, running, founded, failing, salvaged, keeps_note, cut_off_from })
+        let lineage = self.service.lineage(self).await?;
+        let state = self.state.borrow().clone();
+        Ok(ReplicaPosition {
+            name: self.me.name.clone(),
+            disk,
+            running: state.admitted,
+            founded: files::may_exist(&self.founded_mark()),
+            failing: state.failing || state.cannot_write,
+            salvaged: state.salvaged,
+            keeps_note: state.note.is_some(),
+            lineage,
+            unreadable: disk.position == Position::Empty && files::has_unreadable(&self.folder()),
+            seed: state.seed,
+            generation: etcd::generation::stamp(self),
+            witnessed: succession::witnessed(self),
+            stray: false,
+            cut_off_from: self.cut_off_from(&self.me),
+        })
+    }
+
+    /// The three disks that count in this voter's group, with its own first.
+    pub async fn positions(&self) -> Result<[ReplicaPosition; 3]> {
+        const ALL: &str = "its disk may be old and its group has no majority, so all three must be present";
+        let [second, third] = self.positions_of_peers().await.context(ALL)?;
+        let mut group = [self.replica_position().await?, second, third];
+        succession::count_predecessors(self, &mut group).await.context(ALL)?;
+        rejoin::discount_strays(&mut group)?;
+        Ok(group)
     }
 
     /// Applies the rule of [`rejoin`] to a voter. `covered` proves that the group works without it.
@@ -231,9 +264,18 @@ impl Node {
         self.decide(&covered).await.inspect_err(|_| self.went_down())
     }
 
-    /// Records, away from the node's own disk, that its group has worked.
-    pub fn mark_founded(&self) -> Result<()> {
-        if self.founded_mark().exists() { Ok(()) } else { files::replace(&self.founded_mark(), b"") }
+    /// Records, away from the node's own disk, that its group has worked, and by which number that goes.
+    pub fn mark_founded(&self, group: Option<u64>) -> Result<()> {
+        if self.founded_mark().exists() && self.last_group() == group {
+            return Ok(());
+        }
+        self.state.send_modify(|state| state.seed = Uuid::new_v4().to_string());
+        files::write_checked(&self.founded_mark(), &group.map(|it| it.to_string()).unwrap_or_default())
+    }
+
+    /// That number, if it can be read. Without it, the other two tell whether the disk is the right one.
+    pub fn last_group(&self) -> Option<u64> {
+        files::read_checked(&self.founded_mark()).ok()??.parse().ok()
     }
 
     /// Lets its group be founded again.
@@ -272,14 +314,13 @@ impl Node {
         if worth_asking && let Ok(Ok(())) = timeout(PROOF_LIMIT, covered()).await {
             return Ok(Admission::Covered);
         }
-        let others = (self.positions_of_peers().await)
-            .context("its disk may be old and its group has no majority, so all three must be present")?;
+        let [mut me, others @ ..] = self.positions().await?;
         for (peer, _) in self.plan.peers(&self.me).zip(&others).filter(|(_, it)| it.keeps_note) {
             report::keep_note(&self.links, peer, None).await?;
         }
-        let mut me = self.replica_position().await?;
         if let Some(source) = rejoin::salvage_source(&me, others.each_ref()) {
-            if let Some(peer) = self.plan.peers(&self.me).find(|peer| peer.name == source.name) {
+            let peer = self.plan.peers(&self.me).find(|peer| peer.name == source.name);
+            if let Some(peer) = peer.or(self.plan.retired_voter(&source.name)) {
                 let salvaged = self.service.salvage(self, peer).await;
                 salvaged.with_context(|| format!("it must copy the end of {}'s damaged log", peer.name))?;
             }
@@ -453,7 +494,7 @@ impl Node {
         if self.state.borrow().settled || self.cut_off_from(&self.me).is_empty() {
             return Ok(false);
         }
-        let (others, me) = (self.positions_of_peers().await?, self.replica_position().await?);
+        let [me, others @ ..] = self.positions().await?;
         let is_third_waiting = others.iter().any(|it| !it.running && !me.cut_off_from.contains(&it.name));
         let has_vote = me.disk.position != Position::Empty;
         Ok(has_vote && is_third_waiting && rejoin::admit(&me, others.each_ref()).is_err())
@@ -465,8 +506,7 @@ impl Node {
             if !report::is_settled(&self.links, peer).await?
                 && report::replica_position(&self.links, peer).await?.is_damaged()
             {
-                let others = self.positions_of_peers().await?;
-                let me = self.replica_position().await?;
+                let [me, others @ ..] = self.positions().await?;
                 return Ok(rejoin::salvage_source(&me, others.each_ref()).is_some());
             }
         }

@@ -105,7 +105,8 @@ pub async fn term_if_unchanged(node: &Node, peer: &NodePlan) -> Option<u64> {
     let note = report::find_note(&node.links, peer, &node.me, use_up).await.ok()??;
     let me = node.replica_position().await.ok()?;
     let is_unchanged = (me.disk.position, me.disk.term) == (note.position, note.term);
-    (is_unchanged && !me.is_damaged() && note.position > Position::Founding).then_some(note.term)
+    let is_sound = !me.is_damaged() && !me.lineage.is_misplaced();
+    (is_unchanged && is_sound && note.position > Position::Founding).then_some(note.term)
 }
 
 /// A monitor that is left alone may still propose one change, which shows nothing.

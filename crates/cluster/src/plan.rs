@@ -39,6 +39,9 @@ pub struct Plan {
     /// Those that have been applied, in that order.
     #[serde(skip)]
     pub(crate) retirements: Vec<Retirement>,
+    /// Each voter that they have taken out, with the name of its successor.
+    #[serde(skip)]
+    pub(crate) retired_voters: Vec<(NodePlan, String)>,
     /// The configuration that it comes from.
     #[serde(skip)]
     pub(crate) file: Option<PathBuf>,

@@ -11,10 +11,18 @@
 //! A damaged disk cannot run, however advanced it is. So another voter first copies what it can from there, and
 //! takes its place as the most advanced, unless the damaged disk proves a commit that the other still lacks.
 //!
+//! The logs of two groups can't be compared. A disk of another group, or of this one before it was founded anew, is a
+//! *stray*, and counts as an empty one.
+//!
 //! journal/rejoin.md has the argument and what it assumes.
+
+use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+
+pub const FOREIGN: &str = "its folder has the data of another member, or of another group, and is kept as it is; \
+    mount the right disk there, or empty it";
 
 /// How far a log reaches. The greatest in a group holds all that was ever committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,6 +75,23 @@ pub struct ReplicaPosition {
     /// Whether it keeps a note by which another voter could start without asking; see [`crate::parting`].
     #[serde(default)]
     pub keeps_note: bool,
+    #[serde(default)]
+    pub lineage: Lineage,
+    /// Whether its disk only seems empty, since some of it can't be read.
+    #[serde(default)]
+    pub unreadable: bool,
+    /// Its random part of the next generation, and the generation that it has helped to found; see
+    /// [`crate::etcd::generation`].
+    #[serde(default)]
+    pub seed: String,
+    #[serde(default)]
+    pub generation: Option<String>,
+    /// See [`crate::succession::witnessed`].
+    #[serde(default)]
+    pub witnessed: Vec<String>,
+    /// Whether [`discount_strays`] has found its disk to be one.
+    #[serde(skip)]
+    pub stray: bool,
     /// The voters that it can't talk to, as far as whoever decides can see. Only progress depends on this.
     #[serde(skip)]
     pub cut_off_from: Vec<String>,
@@ -76,6 +101,11 @@ impl Disk {
     /// How far the log reaches, counting what lies beyond damage.
     pub fn reach(&self) -> Position {
         self.position.max(self.remains.reach)
+    }
+
+    /// The same disk for a voter that can't start with it. It still proves what it did.
+    pub fn unusable(self) -> Self {
+        Self { position: Position::Empty, remains: Remains { reach: self.reach(), ..self.remains }, ..self }
     }
 
     /// Whether the voter would miss some of what is on it.
@@ -135,6 +165,53 @@ pub enum Admission {
     Founding,
 }
 
+/// Which group a voter's disk belongs to.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The group that wrote its disk.
+    pub disk: Option<u64>,
+    /// The group in which its machine has last seen it work.
+    pub machine: Option<u64>,
+    /// When the disk first worked in its group, if it did so as this very node.
+    pub since: Option<SystemTime>,
+}
+
+impl Lineage {
+    /// Whether its own machine knows the disk for a stray.
+    pub fn is_misplaced(&self) -> bool {
+        self.disk.zip(self.machine).is_some_and(|(disk, machine)| disk != machine)
+    }
+
+    /// Whether both disks are in their places, and this one's group came before the other's.
+    pub fn precedes(&self, other: &Self) -> bool {
+        self.disk != other.disk && self.since.zip(other.since).is_some_and(|(mine, theirs)| mine < theirs)
+    }
+}
+
+/// Which of a group's disks are strays. Fails if that can't be told.
+fn strays(group: [Lineage; 3]) -> Result<[bool; 3]> {
+    let claims = || group.iter().filter(|it| it.disk.is_some() && !it.is_misplaced());
+    let has_most =
+        |it: &&Lineage| 2 * claims().filter(|other| other.disk == it.disk).count() > claims().count();
+    let ours = claims().find(has_most);
+    // A clock is never a reason to go on, only one more to wait.
+    ensure!(
+        claims().all(|other| ours.is_some_and(|ours| !ours.precedes(other))),
+        "the disks of its group were written by different groups, and nothing shows which is meant; \
+         see \"Disks of different groups\" in docs/repairs.md"
+    );
+    Ok(group.map(|it| it.disk.is_some() && it.disk != ours.and_then(|ours| ours.disk)))
+}
+
+/// Has each disk of another group count as an empty one. Nothing may be compared before that.
+pub fn discount_strays(group: &mut [ReplicaPosition; 3]) -> Result<()> {
+    let strays = strays(group.each_ref().map(|voter| voter.lineage))?;
+    for (voter, _) in group.iter_mut().zip(strays).filter(|(_, is_stray)| *is_stray) {
+        (voter.disk, voter.stray, voter.founded) = (Disk::default(), true, true);
+    }
+    Ok(())
+}
+
 /// The damaged voter, perhaps this one itself, whose log this one must salvage before it starts.
 pub fn salvage_source<'a>(
     me: &'a ReplicaPosition,
@@ -151,15 +228,25 @@ pub fn salvage_source<'a>(
 /// Decides for a voter whose group does not work without it. An error says what it waits for.
 pub fn admit(me: &ReplicaPosition, others: [&ReplicaPosition; 2]) -> Result<Admission> {
     let group = [me, others[0], others[1]];
+    ensure!(!me.stray, FOREIGN);
     let is_blank = |disk: Disk| disk.reach() <= Position::Founding && disk.remains.committed.is_none();
     let (are_blank, is_founded) =
         (group.iter().all(|voter| is_blank(voter.disk)), group.iter().any(|voter| voter.founded));
+    if are_blank && let Some(ReplicaPosition { name, .. }) = group.iter().find(|voter| voter.unreadable) {
+        bail!(
+            "the disk of {name} cannot be read, and may have the only copy of its group's data; mend or replace it"
+        );
+    }
     // A power loss may have left its disk half made.
     if are_blank && !is_founded && (me.disk.position == Position::Empty || me.failing) {
         return Ok(Admission::Founding);
     }
     if me.disk.position == Position::Empty {
-        ensure!(are_blank, "its disk is empty or unreadable, so it needs the other two to work");
+        let has_stray = group.iter().any(|voter| voter.stray);
+        ensure!(
+            are_blank && !has_stray,
+            "its disk is empty or unreadable, so it needs the other two to work"
+        );
         bail!("all three disks of its group are empty; if they are gone for good, run `pagefold recover`");
     }
     // A candidate records the term before it asks for a vote.
@@ -201,6 +288,8 @@ fn why_none_is_complete(group: [&ReplicaPosition; 3]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::time::{Duration, UNIX_EPOCH};
+
     use super::*;
 
     const POSITIONS: [Position; 4] =
@@ -338,6 +427,30 @@ mod tests {
             ["old", "candidate", "absent"].map(|name| voter(name, POSITIONS[3]));
         candidate.disk.term = 4;
         assert_eq!(admit(&old, [&candidate, &absent]).unwrap(), Admission::Needed { term: 4 });
+    }
+
+    /// Groups are founded in the order of their numbers.
+    fn lineage(disk: u64, machine: u64) -> Lineage {
+        Lineage {
+            disk: Some(disk),
+            machine: Some(machine),
+            since: Some(UNIX_EPOCH + Duration::from_secs(disk)),
+        }
+    }
+
+    #[test]
+    fn a_disk_is_a_stray_by_the_word_of_its_machine_or_of_the_other_two() {
+        let (current, misplaced) = (lineage(2, 2), lineage(1, 2));
+        assert_eq!(strays([lineage(1, 1), current, current]).unwrap(), [true, false, false]);
+        assert_eq!(strays([misplaced, misplaced, current]).unwrap(), [true, true, false]);
+        assert_eq!(strays([misplaced; 3]).unwrap(), [true; 3]);
+        assert_eq!(strays([lineage(2, 1), Lineage::default(), current]).unwrap(), [false; 3]);
+    }
+
+    #[test]
+    fn neither_a_tie_nor_two_machines_of_an_earlier_group_decide() {
+        assert!(strays([lineage(1, 1), Lineage::default(), lineage(2, 2)]).is_err());
+        assert!(strays([lineage(1, 1), lineage(1, 1), lineage(2, 2)]).is_err());
     }
 
     #[test]

@@ -25,6 +25,7 @@ use crate::ceph::{CephQueries, CephQuery, Drain};
 use crate::etcd::generation;
 use crate::etcd::{self, Excerpt};
 use crate::exchange::{self, Call, Encrypted, Unreachable};
+use crate::home::Home;
 use crate::links::{Links, View};
 use crate::node::{Node, Nodes};
 use crate::parting::{self, Note};
@@ -113,6 +114,8 @@ enum Question {
     ExamineAll,
     /// See [`etcd::steal::measure`].
     StolenTime,
+    /// The [`ReplicaPosition`] of a voter that has been retired, once it has stopped for good.
+    RetiredPosition(String),
 }
 
 /// How one node is doing.
@@ -223,6 +226,11 @@ pub async fn replica_position(links: &Links, voter: &NodePlan) -> Result<Replica
     answer.with_context(|| format!("there is no word of {}", voter.name))
 }
 
+/// Asks a retired voter's supervisor about it.
+pub async fn retired_position(links: &Links, voter: &NodePlan) -> Result<ReplicaPosition> {
+    ask_any_way(links, voter.machine, Question::RetiredPosition(voter.name.clone()), MACHINE_LIMIT).await
+}
+
 /// Asks a node's supervisor whether it has caught up since it started.
 pub async fn is_settled(links: &Links, node: &NodePlan) -> Result<bool> {
     ask_any_way(links, node.machine, Question::Settled(node.name.clone()), SETTLED_LIMIT).await
@@ -330,9 +338,15 @@ async fn ask<T: DeserializeOwned>(
 }
 
 /// Answers questions for ever.
-pub async fn answer_all(listener: TcpListener, plan: Arc<CurrentPlan>, nodes: Nodes, links: Arc<Links>) {
+pub async fn answer_all(
+    listener: TcpListener,
+    plan: Arc<CurrentPlan>,
+    nodes: Nodes,
+    links: Arc<Links>,
+    home: Arc<Home>,
+) {
     let (surveys, ceph_queries) = (Semaphore::new(MAX_SURVEYS), CephQueries::default());
-    let reporter = Arc::new(Reporter { plan, nodes, links, surveys, ceph_queries });
+    let reporter = Arc::new(Reporter { plan, nodes, links, home, surveys, ceph_queries });
     let (mut silent, mut strangers) = (Newest::new(MAX_CALLERS), Newest::new(MAX_STRANGERS));
     let (mut supervisors, key) = (JoinSet::new(), reporter.plan.key(KEY));
     loop {
@@ -382,6 +396,7 @@ struct Reporter {
     plan: Arc<CurrentPlan>,
     nodes: Nodes,
     links: Arc<Links>,
+    home: Arc<Home>,
     surveys: Semaphore,
     ceph_queries: CephQueries,
 }
@@ -408,6 +423,9 @@ impl Reporter {
             }
             Question::ReplicaPosition(name) => {
                 call.answer(async { self.node(&name)?.replica_position().await }.await).await
+            }
+            Question::RetiredPosition(name) => {
+                call.answer(async { self.retired(&name)?.replica_position().await }.await).await
             }
             Question::Excerpt(name, index) => call.answer(self.excerpt(&name, index).await).await,
             Question::RefoundMember(name, generation, may_start) => {
@@ -457,8 +475,16 @@ impl Reporter {
 
     fn node(&self, name: &str) -> Result<Arc<Node>> {
         let found = self.nodes.borrow().iter().find(|node| node.me.name == name).cloned();
-        // The disk of a voter that has been retired no longer says anything about its group.
+        // Whoever has not heard of a voter's retirement must not count on its disk.
         found.filter(|it| !self.plan.is_retired(it.me.machine)).context("its configuration has no such node")
+    }
+
+    /// A voter that this machine has had, and will never run again.
+    fn retired(&self, name: &str) -> Result<Arc<Node>> {
+        let voter = self.plan.retired_voter(name).context("it has not heard of its retirement")?;
+        ensure!(self.nodes.borrow().is_empty(), "it is still stopping its nodes");
+        let (plan, links, home) = (self.plan.clone(), self.links.clone(), self.home.clone());
+        Ok(Arc::new(Node::new(plan, voter.clone(), links, home, PathBuf::new())))
     }
 
     fn monitor(&self) -> Result<Arc<Node>> {
@@ -502,7 +528,7 @@ impl Reporter {
     }
 
     async fn excerpt(&self, member: &str, index: u64) -> Result<Encrypted> {
-        let folder = self.node(member)?.folder();
+        let folder = self.retired(member).or_else(|_| self.node(member))?.folder();
         let excerpt = tokio::task::spawn_blocking(move || etcd::excerpt(&folder, index)).await??;
         Encrypted::new(&self.plan.key(EXCERPT_KEY), excerpt.encode_to_vec())
     }

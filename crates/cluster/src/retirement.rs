@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::plan::{Plan, Role};
+use crate::plan::{NodePlan, Plan, Role};
 use crate::{config, files, hosts, process, report};
 
 const ASK_EVERY: Duration = Duration::from_secs(10);
@@ -33,6 +33,15 @@ pub struct Retirement {
 impl Plan {
     pub(crate) fn is_retired(&self, machine: usize) -> bool {
         self.retirements.iter().any(|it| it.machine == self.machines[machine].name)
+    }
+
+    /// The retired voter whose place the one with this name was given.
+    pub(crate) fn predecessor(&self, name: &str) -> Option<&NodePlan> {
+        self.retired_voters.iter().find(|(_, successor)| successor == name).map(|(voter, _)| voter)
+    }
+
+    pub(crate) fn retired_voter(&self, name: &str) -> Option<&NodePlan> {
+        self.retired_voters.iter().map(|(voter, _)| voter).find(|voter| voter.name == name)
     }
 
     /// Chooses who takes over, and fails if the rest would be any less safe.
@@ -70,8 +79,10 @@ impl Plan {
         let Ok(machine) = self.machine_named(&retirement.machine) else { return Ok(plan) };
         plan.nodes.retain(|node| node.machine != machine);
         for (role, successor) in &retirement.successors {
-            if self.with_role(*role).any(|node| node.machine == machine) {
+            if let Some(retired) = self.with_role(*role).find(|node| node.machine == machine) {
                 config::add_voter(&mut plan, self.machine_named(successor)?, *role);
+                let successor = plan.with_role(*role).last().expect("it has been added").name.clone();
+                plan.retired_voters.push((retired.clone(), successor));
             }
         }
         config::check(&plan)?;
@@ -106,7 +117,7 @@ impl CurrentPlan {
 
     /// Applies the retirements that this machine has heard of, and those that it has missed.
     pub async fn catch_up(&self) -> Result<()> {
-        let kept = files::read_checked(&self.path()).map(|text| serde_json::from_str(&text)).transpose()?;
+        let kept = files::read_checked(&self.path())?.map(|text| serde_json::from_str(&text)).transpose()?;
         self.learn(kept.unwrap_or_default()).await?;
         self.ask_neighbours(ASKED_AT_START).await
     }

@@ -121,7 +121,7 @@ impl Supervisor {
         };
         runner.start_missing();
         let mut chores = JoinSet::new();
-        chores.spawn(report::answer_all(listener, plan.clone(), nodes.clone(), links.clone()));
+        chores.spawn(report::answer_all(listener, plan.clone(), nodes.clone(), links.clone(), home.clone()));
         chores.spawn(links.keep_probing());
         chores.spawn(plan.keep_asking());
         chores.spawn(keep_logging_waits(nodes.clone()));

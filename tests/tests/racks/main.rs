@@ -2,6 +2,7 @@
 //!
 //! `PAGEFOLD_TEST_SCALE=3` gives the tests of one cell three times the machines.
 
+mod disks;
 mod load;
 mod site;
 

@@ -125,6 +125,12 @@ impl Site {
         }
     }
 
+    /// Its nodes run on.
+    pub fn pause_supervisor(&self, machine: usize) {
+        kill_process(Pid::from_child(self.machines[machine].supervisor.as_ref().unwrap()), Signal::STOP)
+            .unwrap();
+    }
+
     pub fn plug(&self, machine: usize, is_in: bool) {
         shell(&format!("ip link set m{machine} {}", if is_in { "master site" } else { "nomaster" }));
     }

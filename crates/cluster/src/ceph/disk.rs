@@ -27,19 +27,21 @@ fn note(node: &Node) -> PathBuf {
 /// For an OSD that is up.
 pub fn note_monitors(node: &Node, map: &OsdMap) -> Result<()> {
     match &map.created {
-        Some(created) if !has_been_used(node) => files::write_checked(&note(node), created),
+        Some(created) if files::read_checked(&note(node))?.is_none() => {
+            files::write_checked(&note(node), created)
+        }
         _ => Ok(()),
     }
 }
 
-/// Whether the disk is known to have been up.
+/// Whether the disk has been up, as it may have if that can't be read.
 pub fn has_been_used(node: &Node) -> bool {
-    files::read_checked(&note(node)).is_some()
+    files::may_exist(&note(node))
 }
 
 /// Fails if the disk has served other monitors than these.
 pub fn check_not_foreign(node: &Node, map: &OsdMap) -> Result<()> {
-    let served = files::read_checked(&note(node)).zip(map.created.as_ref());
+    let served = files::read_checked(&note(node))?.zip(map.created.as_ref());
     ensure!(served.is_none_or(|(served, these)| served == *these), FOREIGN);
     Ok(())
 }

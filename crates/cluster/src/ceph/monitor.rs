@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
@@ -49,10 +49,12 @@ impl Service for Monitor {
             announce_address(node).await?;
         }
         let evidence = match is_empty(node) {
-            true => Evidence::Empty,
+            Ok(true) => Evidence::Empty,
             // A power loss may have left it half made.
-            false if admission == Admission::Founding && failures.count > 0 => Evidence::Empty,
-            false => control::weigh(node, &self.trial, failures, run_control(node)).await,
+            Ok(false) if admission == Admission::Founding && failures.count > 0 => Evidence::Empty,
+            Ok(false) => control::weigh(node, &self.trial, failures, run_control(node)).await,
+            Err(error) if files::is_damage(&error) => Evidence::Damaged,
+            Err(error) => return Err(error).context("its folder cannot be read"),
         };
         if let Some(erasure) = judge(evidence, Cover::spare_if(admission == Admission::Covered)) {
             format_store(node, &erasure).await?;
@@ -71,7 +73,7 @@ impl Service for Monitor {
 
     async fn settle(&self, node: &Node) -> Result<()> {
         voters::remove_retired(node, &joined(node).await?).await?;
-        node.mark_founded()?;
+        node.mark_founded(None)?;
         if node.cell().spans_racks() { racks::spread(node).await } else { Ok(()) }
     }
 
@@ -96,8 +98,12 @@ impl Service for Monitor {
         let store = node.folder().join("store.db");
         let copy = tokio::task::spawn_blocking(move || copy_store(&store)).await??;
         let state = node.state.borrow().clone();
+        // Its counters say nothing of these monitors.
+        if !state.settled && !is_empty(node).unwrap_or(true) && is_foreign(node, copy.path()).await? {
+            return Ok(Disk::default());
+        }
         match read_counters(node, copy.path()).await {
-            Ok(disk) if is_empty(node) => Ok(Disk { position: Position::Empty, ..disk }),
+            Ok(disk) if is_empty(node).unwrap_or(true) => Ok(Disk { position: Position::Empty, ..disk }),
             // A monitor that works has a sound store, whatever became of our copy.
             Err(why) if why.is::<ToolFailure>() && (state.failing || !state.alive) => {
                 Ok(Disk { remains: read_remains(node, copy.path()).await?, ..Disk::default() })
@@ -181,23 +187,29 @@ async fn read_remains(node: &Node, copy: &Path) -> Result<Remains> {
     }
 }
 
-fn is_empty(node: &Node) -> bool {
-    !["kv_backend", "store.db/CURRENT"].iter().all(|file| node.folder().join(file).exists())
+fn is_empty(node: &Node) -> io::Result<bool> {
+    let has = |file| files::exists(&node.folder().join(file));
+    Ok(!has("kv_backend")? || !has("store.db/CURRENT")?)
 }
 
-/// Fails if its store says that it is another cluster's. A monitor refuses that just as it does a damaged one.
+/// Whether the copy of a store says that it is another cluster's, or another cell's.
+async fn is_foreign(node: &Node, copy: &Path) -> Result<bool> {
+    let cluster = match value(node, copy, "monitor", "cluster_uuid").await {
+        Err(why) if why.is::<ToolFailure>() => None,
+        read => read?.and_then(|text| Uuid::try_parse_ascii(text.trim_ascii()).ok()),
+    };
+    Ok(cluster.is_some_and(|id| id != node.cell().id()))
+}
+
+/// Fails if its store is another cluster's. A monitor refuses that just as it does a damaged one.
 async fn check_not_foreign(node: &Node) -> Result<()> {
-    if is_empty(node) {
+    if files::unless_damaged(is_empty(node))? {
         return Ok(());
     }
     let store = node.folder().join("store.db");
     let copy = tokio::task::spawn_blocking(move || copy_store(&store)).await??;
-    let cluster = match value(node, copy.path(), "monitor", "cluster_uuid").await {
-        Err(why) if why.is::<ToolFailure>() => None,
-        read => read?.and_then(|text| Uuid::try_parse_ascii(text.trim_ascii()).ok()),
-    };
     ensure!(
-        cluster.is_none_or(|id| id == node.cell().id()),
+        !is_foreign(node, copy.path()).await?,
         "its folder has the data of another cluster's monitor, or another cell's, and is kept as it is; \
          mount the right disk there, or empty it"
     );
@@ -211,7 +223,7 @@ async fn announce_address(node: &Node) -> Result<()> {
     let known = map["mons"].as_array().into_iter().flatten().find(|monitor| monitor["name"] == *name);
     if known.is_some_and(|monitor| monitor["public_addrs"]["addrvec"][0]["addr"] != address) {
         tell(node, &format!("mon set-addrs {name} [v2:{address}]")).await?;
-        if !is_empty(node) {
+        if !is_empty(node)? {
             copy_map(node).await.context("its store cannot be given its new address")?;
         }
     }

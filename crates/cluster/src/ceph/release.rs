@@ -16,7 +16,7 @@ const KNOWN: RangeInclusive<u32> = 16..=20;
 
 /// Fails unless we know the installed release of a node's program, and the one under which it last worked.
 pub async fn check(node: &Node) -> Result<()> {
-    let lines = [process::release(node.me.role).await?, control::last_release(node)];
+    let lines = [process::release(node.me.role).await?, control::last_release(node)?];
     lines.iter().flatten().try_for_each(|line| check_line(line))
 }
 

@@ -1,53 +1,96 @@
-//! Founding a group anew, after all three of its disks are lost.
+//! Each founding of a group makes a new *generation*, also the one after all three of its disks are lost.
 //!
-//! The new group has a new *generation*, which is part of etcd's cluster id, so that no member of the old one can
-//! speak in it. Each machine notes the generation both on the member's disk and away from it. A disk of the old
-//! group that comes back is then taken for empty.
+//! The generation is part of etcd's cluster id, so no member of an earlier one can speak in it. That id is in every
+//! member's log, and each machine notes it away from the disk too. [`crate::rejoin`] says what follows if they differ.
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use anyhow::{Result, ensure};
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::links::Links;
 use crate::node::Node;
 use crate::plan::{NodePlan, Role};
-use crate::rejoin::{Position, ReplicaPosition};
+use crate::rejoin::{Lineage, Position, ReplicaPosition};
 use crate::{files, report};
 
-fn note(node: &Node) -> PathBuf {
-    node.folder().with_extension("generation")
+/// Says on a disk whose it is.
+#[derive(Serialize, Deserialize)]
+struct Label {
+    node: String,
+    group: u64,
+    since: SystemTime,
+}
+
+fn label_file(node: &Node) -> PathBuf {
+    node.folder().join("label")
 }
 
 fn stamp_file(node: &Node) -> PathBuf {
     node.folder().join("generation")
 }
 
-fn read(path: &Path) -> Result<String> {
-    // The rest of the group needs word of this member even if the file is damaged.
-    let text = files::unless_damaged(std::fs::read(path));
-    Ok(String::from_utf8_lossy(&text.with_context(|| format!("cannot read {}", path.display()))?).into())
+fn full_name(node: &Node) -> String {
+    format!("{} {} {}", node.plan.id, node.me.name, node.plan.address(&node.me))
 }
 
-/// The generation of a member's group. The first is the empty string.
-pub fn current(node: &Node) -> Result<String> {
-    read(&note(node))
+/// A label only ever gives leave to replace a disk, so one that can't be read is as good as none.
+fn own_since(node: &Node, group: u64) -> Option<SystemTime> {
+    let label: Label = serde_json::from_str(&files::read_checked(&label_file(node)).ok()??).ok()?;
+    (label.node == full_name(node) && label.group == group).then_some(label.since)
 }
 
-/// Whether a member's disk is from before its group was founded anew.
-pub fn is_superseded(node: &Node) -> Result<bool> {
-    let current = current(node)?;
-    Ok(!current.is_empty() && read(&stamp_file(node))? != current)
+/// For a member whose log names this group.
+pub fn lineage(node: &Node, disk: Option<u64>) -> Lineage {
+    Lineage { disk, machine: node.last_group(), since: disk.and_then(|group| own_since(node, group)) }
 }
 
-/// Marks a member's disk as one of the current generation.
-pub fn stamp(node: &Node) -> Result<()> {
-    if is_superseded(node)? { files::replace(&stamp_file(node), current(node)?.as_bytes()) } else { Ok(()) }
+/// For a member that has its place in this group.
+pub fn note_group(node: &Node, group: u64) -> Result<()> {
+    if own_since(node, group).is_none() {
+        let label = Label { node: full_name(node), group, since: SystemTime::now() };
+        files::write_checked(&label_file(node), &serde_json::to_string(&label)?)?;
+    }
+    node.mark_founded(Some(group))?;
+    // What protocol version 5 noted in place of the group.
+    files::remove(&node.folder().with_extension("generation"))
+}
+
+/// Whether a stray disk is the member's own, from before the group that now `runs` was founded.
+pub async fn is_superseded(node: &Node, disk: u64, runs: u64) -> bool {
+    let mine = lineage(node, Some(disk));
+    if mine.machine == Some(runs) {
+        return mine.since.is_some();
+    }
+    let peers =
+        join_all(node.plan.peers(&node.me).map(|peer| report::replica_position(&node.links, peer))).await;
+    peers.iter().flatten().any(|peer| peer.lineage.disk == Some(runs) && mine.precedes(&peer.lineage))
+}
+
+/// The generation in which a member's disk was made, if it was one of the founders.
+pub fn stamp(node: &Node) -> Option<String> {
+    std::fs::read_to_string(stamp_file(node)).ok()
+}
+
+/// The generation for a founder, whose folder is empty. All three come to the same: that of one which has begun, or
+/// else one made of a random part from each.
+pub async fn choose(node: &Node) -> Result<String> {
+    let group = node.positions().await?;
+    let begun = group.iter().filter(|it| it.disk.position != Position::Empty);
+    let parts: BTreeSet<_> = group.iter().map(|it| it.seed.as_str()).collect();
+    let generation =
+        begun.filter_map(|it| it.generation.clone()).min().unwrap_or_else(|| parts.into_iter().collect());
+    files::replace(&stamp_file(node), generation.as_bytes())?;
+    Ok(generation)
 }
 
 fn is_lost(member: &ReplicaPosition) -> bool {
-    member.disk.reach() == Position::Empty && member.disk.remains.committed.is_none() && !member.running
+    let is_empty = member.disk.reach() == Position::Empty && member.disk.remains.committed.is_none();
+    is_empty && !member.unreadable && !member.running
 }
 
 /// Founds each group anew whose members all have empty disks, and returns their numbers.
@@ -82,5 +125,6 @@ pub async fn refound(node: &Node, generation: &str, may_start: bool) -> Result<(
     }
     ensure!(is_lost(&node.replica_position().await?), "{} has a disk again", node.me.name);
     tracing::warn!("{} has lost its disk along with its whole group, which is founded anew", node.me.name);
-    files::replace(&note(node), generation.as_bytes())
+    node.state.send_modify(|state| state.seed = generation.into());
+    Ok(())
 }

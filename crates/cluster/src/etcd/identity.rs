@@ -4,25 +4,27 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use pagefold_store::etcd::{Member, MemberClient};
 
-use super::{client, disk, erase, group, joining_mark, read_tail};
+use super::{client, disk, erase, generation, group, joining_mark, read_tail};
 use crate::erasure::{Erasure, Evidence};
 use crate::node::Node;
 use crate::plan::{NodePlan, VOTERS};
 use crate::rejoin::Position;
 use crate::{files, report};
 
-pub const FOREIGN: &str = "its folder has the data of another member, or of another group, and is kept as it is; \
-    mount the right disk there, or empty it";
-
 /// What the identity in a member's log shows.
 pub async fn examine(node: &Node) -> Result<Evidence> {
-    let position = disk(node).await?.position;
-    let Some(owner) = read_tail(node).await?.owner().filter(|_| position != Position::Empty) else {
+    let disk = disk(node).await?;
+    let Some(owner) = read_tail(node).await?.owner().filter(|_| disk.reach() != Position::Empty) else {
         return Ok(Evidence::Unproven);
     };
     let (peer, members) = group(node).await?;
-    if position > Position::Founding && owner.group != peer.group_id().await? {
-        return Ok(Evidence::Foreign);
+    let runs = peer.group_id().await?;
+    if disk.reach() > Position::Founding && owner.group != runs {
+        let is_superseded = generation::is_superseded(node, owner.group, runs).await;
+        return Ok(if is_superseded { Evidence::Disowned } else { Evidence::Foreign });
+    }
+    if disk.position == Position::Empty {
+        return Ok(Evidence::Unproven);
     }
     let is_anothers = |member| planned(node, member).is_some_and(|it| it.name != node.me.name);
     Ok(match members.iter().find(|member| member.id == owner.member) {
@@ -65,6 +67,8 @@ pub async fn replace<'a>(node: &'a Node, erasure: &Erasure) -> Result<Vec<&'a No
     // of its reach now may not be by then, so none may still list the old identity.
     let others = members.iter().filter(|it| it.name != node.me.name);
     try_join_all(others.map(|other| confirm_peer_is_current(node, other))).await?;
+    // The other two now have all that the old identity acknowledged, so its disk no longer counts.
+    generation::note_group(node, peer.group_id().await?)?;
     Ok(members)
 }
 

@@ -139,7 +139,7 @@ async fn search(node: &Node, endings: &[&str]) -> Result<Vec<String>> {
 async fn mend_from(node: &Node, path: &Path) -> Result<Vec<String>> {
     let urls = node.plan.client_urls(node.plan.with_role(node.me.role));
     let group = Etcd::with_credentials(&urls, &node.plan.credentials(node.machine()))?;
-    let Some(file) = files::unless_damaged(File::open(path).map(Some))? else { return Ok(Vec::new()) };
+    let Some(file) = files::unless_absent(File::open(path))? else { return Ok(Vec::new()) };
     let (places, file) = spawn_blocking(move || (index(&file), file)).await?;
     let places = places?;
     let read = |key: &Bytes| Checksummed::value_of(key, read_at(&file, &places[key]).ok()??.value).ok();

@@ -44,7 +44,7 @@ use crate::erasure::{Cover, Erasure, Evidence, Failures, Trial, judge};
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, VOTERS};
-use crate::rejoin::{Admission, Disk, Position};
+use crate::rejoin::{Admission, Disk, FOREIGN, Lineage, Position};
 use crate::{control, files, process, report};
 
 /// journal/engines.md has the measurements behind these.
@@ -80,7 +80,7 @@ pub struct Member {
 impl Service for Member {
     async fn prepare(&self, node: &Node, failures: Failures) -> Result<Command> {
         let release = Release::parse(&process::release(node.me.role).await?.unwrap_or_default())?;
-        written_by(node).map_or(Ok(()), |last| release.check_follows(&last))?;
+        written_by(node)?.map_or(Ok(()), |last| release.check_follows(&last))?;
         let others = node.plan.client_urls(node.plan.peers(&node.me));
         let others = Etcd::with_credentials(&others, &node.plan.credentials(node.machine()))?;
         // A write that changes nothing still goes through the log, after every earlier one.
@@ -88,7 +88,7 @@ impl Service for Member {
             node.admission(|| async { Ok(others.write(vec![Write::default()]).await.map(drop)?) }).await?;
         let mut command = command(node, &node.me, &node.plan.peer_url(&node.me), &node.folder(), release);
         let mut group: Vec<&NodePlan> = node.plan.with_role(node.me.role).collect();
-        let mut way = WayBack::AsItIs;
+        let (mut way, mut generation) = (WayBack::AsItIs, String::new());
         match admission {
             Admission::Covered => {
                 let starts = control::weigh(node, &self.trial, failures, run_control(node, release)).await;
@@ -98,8 +98,11 @@ impl Service for Member {
                     group = identity::replace(node, erasure).await?
                 }
             }
-            Admission::Founding => clear_blank_folder(node).await?,
-            Admission::Needed { .. } if is_sole_survivor(node) => {
+            Admission::Founding => {
+                clear_blank_folder(node).await?;
+                generation = generation::choose(node).await.inspect_err(|_| node.went_down())?;
+            }
+            Admission::Needed { .. } if is_sole_survivor(node)? => {
                 read_tail(node).await?.commit_all()?;
                 command.arg("--force-new-cluster");
             }
@@ -118,7 +121,6 @@ impl Service for Member {
             WayBack::CheckedStore => origin::accept_next(&node.folder())?,
             WayBack::AsItIs | WayBack::NewIdentity(_) => {}
         }
-        generation::stamp(node)?;
         // etcd reads these only when its folder is empty.
         let group: Vec<_> =
             group.iter().map(|it| format!("{}={}", it.name, node.plan.peer_url(it))).collect();
@@ -126,7 +128,7 @@ impl Service for Member {
             "--initial-cluster",
             &group.join(","),
             "--initial-cluster-token",
-            &format!("{}{}", node.plan.id, generation::current(node)?),
+            &format!("{}{generation}", node.plan.id),
         ]);
         command.args([
             "--initial-cluster-state",
@@ -149,14 +151,14 @@ impl Service for Member {
     }
 
     async fn settle(&self, node: &Node) -> Result<()> {
-        if joining_mark(node).exists() {
+        if files::exists(&joining_mark(node))? {
             ask_for_vote(node).await?;
             confirm_current(node).await?;
             files::remove(&joining_mark(node))?;
         }
         confirm_current(node).await?;
         origin::accept_first(&node.folder())?;
-        node.mark_founded()
+        generation::note_group(node, client(node, &node.me)?.group_id().await?)
     }
 
     /// Long enough to copy the largest store that we allow.
@@ -186,11 +188,14 @@ impl Service for Member {
         disk(node).await
     }
 
+    async fn lineage(&self, node: &Node) -> Result<Lineage> {
+        let tail = read_tail(node).await?;
+        // A founder's log has nothing of any group yet.
+        let owner = tail.owner().filter(|_| tail.disk().reach() > Position::Founding);
+        Ok(generation::lineage(node, owner.map(|owner| owner.group)))
+    }
+
     async fn salvage(&self, node: &Node, source: &NodePlan) -> Result<()> {
-        if generation::is_superseded(node)? {
-            clear_blank_folder(node).await?;
-            generation::stamp(node)?;
-        }
         let folder = node.folder();
         let mut receiver = spawn_blocking(move || Receiver::open(&folder)).await??;
         while receiver.receive(report::excerpt(&node.links, source, receiver.next_index()).await?)? {
@@ -226,9 +231,11 @@ async fn hand_over(node: &Node, leader: &MemberClient, successor: &NodePlan) -> 
 
 async fn disk(node: &Node) -> Result<Disk> {
     check_format(node)?;
-    if joining_mark(node).exists() || generation::is_superseded(node)? {
-        return Ok(Disk::default());
-    }
+    let may_be_joining = match files::exists(&joining_mark(node)) {
+        Ok(true) => return Ok(Disk::default()),
+        Err(error) if files::is_damage(&error) => true,
+        told => told?,
+    };
     // A leader sends an entry before it stores it, so its disk may lack one that it will yet commit.
     // One that has never had a majority does not answer at all.
     let state = node.state.borrow().clone();
@@ -236,22 +243,24 @@ async fn disk(node: &Node) -> Result<Disk> {
         ensure!(!client(node, &node.me)?.leads().await?, "it still takes itself for the leader");
     }
     let folder = node.folder();
-    Ok(spawn_blocking(move || read_disk(&folder)).await??)
+    let disk = spawn_blocking(move || read_disk(&folder)).await??;
+    Ok(if may_be_joining { disk.unusable() } else { disk })
 }
 
 /// Fails if a member has files from a release that we don't know, as a later Pagefold may have run.
 fn check_format(node: &Node) -> Result<()> {
-    written_by(node).map_or(Ok(()), |release| Release::parse(&release).map(drop))
+    written_by(node)?.map_or(Ok(()), |release| Release::parse(&release).map(drop))
 }
 
-fn written_by(node: &Node) -> Option<String> {
-    control::last_release(node).filter(|_| node.folder().join("member").exists())
+fn written_by(node: &Node) -> Result<Option<String>> {
+    Ok(control::last_release(node)?.filter(|_| files::may_exist(&node.folder().join("member"))))
 }
 
 /// What a member's log says, and its store, which outlives a log that was cut short.
 fn read_disk(folder: &Path) -> io::Result<Disk> {
     // First, since the member may be running, and its log must not seem to lag behind.
     let store = store::Roots::read(folder);
+    let rootless = if store.is_none() { store::applied_by_any_root(folder) } else { None };
     let mut disk = Tail::read(folder)?.disk();
     let logged = if let Position::At(_, index) = disk.reach() { index } else { VOTERS as u64 };
     let applied = store.map(|store| store.applied(logged));
@@ -259,9 +268,9 @@ fn read_disk(folder: &Path) -> io::Result<Disk> {
         disk.position = Position::Empty;
     }
     // Founders apply one entry for each other by themselves.
-    if let Some(applied) = applied.filter(|applied| applied.proved > VOTERS as u64) {
+    if let Some(proved) = applied.map(|it| it.proved).or(rootless).filter(|proved| *proved > VOTERS as u64) {
         let (term, index) = disk.remains.committed.unwrap_or_default();
-        disk.remains.committed = Some((term, index.max(applied.proved)));
+        disk.remains.committed = Some((term, index.max(proved)));
     }
     Ok(disk)
 }
@@ -280,7 +289,7 @@ enum WayBack {
 /// be filled.
 async fn way_back(node: &Node, starts: Evidence) -> Result<WayBack> {
     let found = match identity::examine(node).await? {
-        Evidence::Foreign => bail!(identity::FOREIGN),
+        Evidence::Foreign => bail!(FOREIGN),
         Evidence::Unproven if is_unusable(node).await? => Evidence::Damaged,
         found => found,
     };
@@ -357,8 +366,8 @@ async fn has_broken_store(node: &Node) -> Result<bool> {
 }
 
 /// Whether an operator has said that the other two are lost for good.
-fn is_sole_survivor(node: &Node) -> bool {
-    std::fs::read_to_string(node.override_mark()).is_ok_and(|word| word.trim() == "alone")
+fn is_sole_survivor(node: &Node) -> Result<bool> {
+    Ok(files::read_text(&node.override_mark())?.is_some_and(|word| word.trim() == "alone"))
 }
 
 /// Succeeds if a node's member has applied all that its group has committed by now.

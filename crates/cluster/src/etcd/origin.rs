@@ -23,14 +23,19 @@ pub fn identity(folder: &Path) -> Option<String> {
 
 /// The identity of a member's store, if that is an unchecked copy.
 pub fn unchecked_copy(folder: &Path) -> Option<String> {
-    let own = files::read_checked(&note(folder))?;
-    identity(folder).filter(|store| *store != own)
+    let own = files::may_exist(&note(folder)).then(|| noted(folder))?;
+    identity(folder).filter(|store| Some(store) != own.as_ref())
+}
+
+/// A note that can't be read vouches for no store.
+fn noted(folder: &Path) -> Option<String> {
+    files::read_checked(&note(folder)).ok().flatten()
 }
 
 /// Notes that the store with this identity is as good as the member's own.
 pub fn accept(folder: &Path, identity: Option<String>) -> Result<()> {
     match identity {
-        noted if noted == files::read_checked(&note(folder)) => Ok(()),
+        Some(_) if identity == noted(folder) => Ok(()),
         Some(identity) => files::write_checked(&note(folder), &identity),
         None => files::remove(&note(folder)),
     }
@@ -44,5 +49,5 @@ pub fn accept_next(folder: &Path) -> Result<()> {
 
 /// For a member that has caught up. One that began without a store has made its own, or had its source checked.
 pub fn accept_first(folder: &Path) -> Result<()> {
-    if note(folder).exists() { Ok(()) } else { accept(folder, identity(folder)) }
+    if files::may_exist(&note(folder)) { Ok(()) } else { accept(folder, identity(folder)) }
 }

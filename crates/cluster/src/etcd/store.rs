@@ -8,6 +8,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use super::structure::{BUCKET, LEAF, PAGE_SIZES};
+
 /// The file is bbolt's. Its first two pages each name the root of a recent version.
 pub const PAGE_BYTES: usize = 4096;
 const MAGIC: (usize, [u8; 4]) = (16, 0xED0C_DAED_u32.to_le_bytes());
@@ -74,6 +76,21 @@ impl Roots {
         let pages = others.map_while(|number| page(&self.file, number * self.stride));
         pages.filter(|it| it[KIND_AND_COUNT] == root[KIND_AND_COUNT]).filter_map(|it| figure_in(&it)).max()
     }
+}
+
+/// How far a store had applied its log, if its first two pages no longer lead to a root. Roots are known by their
+/// look: a leaf that bears its own number and lists buckets.
+pub fn applied_by_any_root(folder: &Path) -> Option<u64> {
+    let file = File::open(folder.join("member/snap/db")).ok()?;
+    let figure = |at: u64| {
+        let page = page(&file, at)?;
+        let number = u64::from_le_bytes(*page.first_chunk()?);
+        let is_in_place =
+            PAGE_SIZES.iter().any(|size| number.checked_mul(*size) == Some(at * PAGE_BYTES as u64));
+        let lists_buckets = page[8..10] == [LEAF as u8, 0] && page[16..20] == [BUCKET as u8, 0, 0, 0];
+        if is_in_place && lists_buckets { figure_in(&page) } else { None }
+    };
+    (2..SEARCHED_PAGES.min(file.metadata().ok()?.len() / PAGE_BYTES as u64)).filter_map(figure).max()
 }
 
 pub fn page(file: &File, number: u64) -> Option<[u8; PAGE_BYTES]> {

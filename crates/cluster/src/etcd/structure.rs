@@ -16,11 +16,11 @@ use crate::files;
 /// Of a page's header, of each entry in the list that follows it, and of a bucket's header.
 const HEADER_BYTES: u64 = 16;
 const BRANCH: u64 = 1;
-const LEAF: u64 = 2;
+pub const LEAF: u64 = 2;
 /// Marks an entry of a leaf whose value begins with the number of another tree's root, or 0.
-const BUCKET: u64 = 1;
+pub const BUCKET: u64 = 1;
 /// A page is as large as those of the kernel that made the store.
-const PAGE_SIZES: [u64; 3] = [4 << 10, 16 << 10, 64 << 10];
+pub const PAGE_SIZES: [u64; 3] = [4 << 10, 16 << 10, 64 << 10];
 const MAX_KEY_BYTES: u64 = 32 << 10;
 /// In each of the first two pages.
 const CHECKED: Range<usize> = 16..72;

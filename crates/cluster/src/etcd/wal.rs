@@ -34,7 +34,7 @@ fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
 pub fn open_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = segments(folder)?;
     paths.drain(..paths.len().saturating_sub(FILES_WITH_THE_END));
-    paths.extend(Some(folder.join("member/snap/db")).filter(|store| store.exists()));
+    paths.extend(Some(folder.join("member/snap/db")).filter(|store| files::may_exist(store)));
     Ok(paths)
 }
 
