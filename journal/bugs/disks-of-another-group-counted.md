@@ -17,6 +17,8 @@ The note and stamp that told generations apart are gone. With a generation for e
 A stray is now erased only if its label says that it was this very node's, in an earlier group. Where its machine is as old as the disk, "earlier" goes by the labels' dates, and needs the other two to agree
 with each other. A wrong clock then makes the group wait.
 
+At first `recover` refused if all three disks were of an earlier group, which an existing test found. It again counts those as lost, and keeps their stores.
+
 **Test.** `a_group_that_is_founded_anew_takes_nothing_from_a_machine_of_the_old_one`, `both_groups_go_on_without_a_machine_whose_disks_are_swapped`, and two of the rule in `rejoin.rs`.
 
 **Cost.** A disk of an earlier group that last ran under 5645dc8 has no label, so an operator must empty it. If a supervisor restarts in the moment of founding, one member may join two minutes late.

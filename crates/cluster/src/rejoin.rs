@@ -89,7 +89,7 @@ pub struct ReplicaPosition {
     /// See [`crate::succession::witnessed`].
     #[serde(default)]
     pub witnessed: Vec<String>,
-    /// Whether [`discount_strays`] has found its disk to be one.
+    /// Whether [`discount_strays`] has found its disk to be one that may be needed elsewhere.
     #[serde(skip)]
     pub stray: bool,
     /// The voters that it can't talk to, as far as whoever decides can see. Only progress depends on this.
@@ -182,6 +182,11 @@ impl Lineage {
         self.disk.zip(self.machine).is_some_and(|(disk, machine)| disk != machine)
     }
 
+    /// Whether it is the node's own disk, and its machine has seen it work in another group since.
+    pub fn is_superseded(&self) -> bool {
+        self.is_misplaced() && self.since.is_some()
+    }
+
     /// Whether both disks are in their places, and this one's group came before the other's.
     pub fn precedes(&self, other: &Self) -> bool {
         self.disk != other.disk && self.since.zip(other.since).is_some_and(|(mine, theirs)| mine < theirs)
@@ -207,7 +212,7 @@ fn strays(group: [Lineage; 3]) -> Result<[bool; 3]> {
 pub fn discount_strays(group: &mut [ReplicaPosition; 3]) -> Result<()> {
     let strays = strays(group.each_ref().map(|voter| voter.lineage))?;
     for (voter, _) in group.iter_mut().zip(strays).filter(|(_, is_stray)| *is_stray) {
-        (voter.disk, voter.stray, voter.founded) = (Disk::default(), true, true);
+        (voter.disk, voter.stray, voter.founded) = (Disk::default(), !voter.lineage.is_superseded(), true);
     }
     Ok(())
 }

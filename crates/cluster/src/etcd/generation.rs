@@ -64,7 +64,7 @@ pub fn note_group(node: &Node, group: u64) -> Result<()> {
 pub async fn is_superseded(node: &Node, disk: u64, runs: u64) -> bool {
     let mine = lineage(node, Some(disk));
     if mine.machine == Some(runs) {
-        return mine.since.is_some();
+        return mine.is_superseded();
     }
     let peers =
         join_all(node.plan.peers(&node.me).map(|peer| report::replica_position(&node.links, peer))).await;
@@ -90,7 +90,7 @@ pub async fn choose(node: &Node) -> Result<String> {
 
 fn is_lost(member: &ReplicaPosition) -> bool {
     let is_empty = member.disk.reach() == Position::Empty && member.disk.remains.committed.is_none();
-    is_empty && !member.unreadable && !member.running
+    (is_empty && !member.unreadable || member.lineage.is_superseded()) && !member.running
 }
 
 /// Founds each group anew whose members all have empty disks, and returns their numbers.
@@ -125,6 +125,8 @@ pub async fn refound(node: &Node, generation: &str, may_start: bool) -> Result<(
     }
     ensure!(is_lost(&node.replica_position().await?), "{} has a disk again", node.me.name);
     tracing::warn!("{} has lost its disk along with its whole group, which is founded anew", node.me.name);
+    // Once the mark is gone, nothing would show that a disk is superseded.
+    super::clear_blank_folder(node).await?;
     node.state.send_modify(|state| state.seed = generation.into());
     Ok(())
 }
