@@ -13,6 +13,9 @@ A store that fails is treated as one on which etcd has crashed: the other two co
 **Still open, rank 2**, since it takes a damaged disk and a second machine that must be filled. `cluster/damaged_page_reaches_second_member`: damage that comes while the member runs is found only at its next start.
 A walk of a running store meets pages that are being used again, so it can only suspect. And once there are two such stores, they must be replaced one at a time and both from the third, which supervisors have no question to agree on.
 
+**Tried, and taken out.** A member that was sent a store walked it, and had etcd defragment it if it seemed damaged, which writes it anew from its records. In one of two runs that left a sound copy. In the other,
+etcd 3.4.23 exited 0.7 s into it, and came back with a store whose keys or values differed from the other two's, which ran until the comparison found it. The cause was not found. A store that may answer wrongly is worse than a wait.
+
 **Test.** `a_store_with_sound_records_and_a_damaged_page_is_replaced_before_it_runs`, and `a_store_whose_root_lies_beyond_any_file_is_broken_though_its_checksum_is_right`, since the walk at first trusted the store's count of pages, and could overflow.
 
 **Cost.** Each start reads every key in the store once more: 3 to 6 s for 1 GiB with 1.8 million keys, in memory on a busy machine, and 10 ms for 28 MB. A member with such a store no longer makes a majority with one other.

@@ -250,6 +250,50 @@ fn a_machine_keeps_its_disks_and_moves_to_another_address_and_rack() {
 }
 
 #[test]
+fn a_monitor_keeps_its_store_though_its_move_was_interrupted() {
+    let Some(mut site) = Site::new(&[0, 1, 2], 3) else { return };
+    start_all(&mut site);
+    site.power_off(0);
+    let mark = site.path("m0/m0-mon/mark");
+    fs::write(&mark, "").unwrap();
+    let monitor = site.nodes(0).into_iter().find(|node| node["role"] == "mon").unwrap();
+    let new = site.move_machine(0, 0);
+    // The first of a move's two steps.
+    let address = monitor["address"].as_str().unwrap().replace(&host(0), &new);
+    site.ceph(1, &["mon", "set-addrs", "m0-mon", &format!("[v2:{address}]")]);
+    let before = site.log(0).matches("m0-mon is up").count();
+    site.power_on(0);
+    until(|| (site.log(0).matches("m0-mon is up").count() > before).then_some(()).ok_or("it is down"));
+    assert!(mark.exists(), "a sound folder was erased");
+}
+
+#[test]
+fn an_outdated_configuration_does_not_remove_the_newest_monitor() {
+    let Some(mut site) = Site::new(&[0, 1, 2, 0], 4) else { return };
+    start_all(&mut site);
+    // Only m3 hears that it has the monitor in place of m0.
+    let old = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    let new =
+        old.replacen("monitor = true\n", "", 1).replace("name = \"m3\"", "name = \"m3\"\nmonitor = true");
+    site.power_off(3);
+    fs::write(site.path("cluster.toml"), new).unwrap();
+    site.power_on(3);
+    let has_vote = |site: &Site| site.ceph(1, &["mon", "dump"]).contains("m3-mon");
+    until(|| has_vote(&site).then_some(()).ok_or("it has not joined"));
+    site.power_off(3);
+    until(|| {
+        let status: Value = serde_json::from_str(&site.ceph(1, &["quorum_status"])).unwrap();
+        if status["quorum_names"].to_string().contains("m3-mon") { Err(status) } else { Ok(()) }
+    });
+    // A supervisor looks for retired monitors before it calls its own up.
+    let before = site.log(1).matches("-mon is up").count();
+    fs::write(site.path("m1/m1-mon.override"), "").unwrap();
+    site.crash(1, "mon");
+    until(|| (site.log(1).matches("-mon is up").count() > before).then_some(()).ok_or("it is down"));
+    assert!(has_vote(&site));
+}
+
+#[test]
 fn copies_move_apart_when_a_cluster_is_told_of_its_racks() {
     let racks = scaled(&[0, 1, 2, 0]);
     let Some(mut site) = Site::new(&racks, racks.len()) else { return };

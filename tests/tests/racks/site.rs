@@ -230,13 +230,15 @@ impl Site {
         });
     }
 
+    /// Runs `ceph` with a machine's settings.
+    pub fn ceph(&self, machine: usize, words: &[&str]) -> String {
+        let settings = self.path(&format!("m{machine}/ceph.conf"));
+        output(Command::new("ceph").arg("--conf").arg(settings).arg("--format=json").args(words))
+    }
+
     /// For each of a cell's placement groups, the machines that hold it.
     pub fn holders(&self, asked: usize) -> Vec<Vec<usize>> {
-        let ceph = |words: [&str; 2]| -> Value {
-            let mut ceph = Command::new("ceph");
-            ceph.arg("--conf").arg(self.path(&format!("m{asked}/ceph.conf"))).arg("--format=json");
-            serde_json::from_str(&output(ceph.args(words))).unwrap()
-        };
+        let ceph = |words: [&str; 2]| -> Value { serde_json::from_str(&self.ceph(asked, &words)).unwrap() };
         let (tree, groups) = (ceph(["osd", "tree"]), ceph(["pg", "ls"]));
         let machine = |osd: &Value| {
             let has_it = |bucket: &&Value| bucket["children"].as_array().is_some_and(|all| all.contains(osd));

@@ -4,7 +4,7 @@
 //! Taking it down is a command that Ceph cannot make conditional, and that may arrive long after the
 //! look which justified it. So that command is sent under a *permit*: a key of its own, made before
 //! the look. Whoever needs the guard revokes every permit, and only then relies on it. A permit's name says which
-//! monitor was away as it was made, since any other that is away now may be holding a command under it.
+//! monitor was away as it was made, and after which election. Any other that is away now may be holding a command under it.
 
 use std::time::Duration;
 
@@ -30,9 +30,9 @@ const PERMIT: &str = "client.unguard-";
 /// By now a monitor that is left out has dropped its sessions, and any command that was sent to it has been killed.
 const SESSIONS_END_AFTER: Duration = ASK_LIMIT.saturating_add(Duration::from_secs(2));
 
-/// The end of the name of a permit that was made while a monitor was away.
-fn without(monitor: &str) -> String {
-    format!("-without-{monitor}")
+/// The end of the name of a permit that was made while a monitor was away. After another election it may have been back.
+fn without(quorum: &Quorum, monitor: &str) -> String {
+    format!("-in-{}-without-{monitor}", quorum.election_epoch)
 }
 
 /// Fails while a monitor that can't be asked may still have some.
@@ -40,9 +40,9 @@ fn without(monitor: &str) -> String {
 /// One that has left since a permit was made may be frozen with a command in hand, for any length of time.
 fn monitors_with_sessions<'a>(quorum: &'a Quorum, permits: &[String]) -> Result<&'a [String]> {
     for monitor in quorum.absent() {
-        if let Some(permit) = permits.iter().find(|permit| !permit.ends_with(&without(monitor))) {
+        if let Some(permit) = permits.iter().find(|permit| !permit.ends_with(&without(quorum, monitor))) {
             bail!(
-                "{monitor} left as the last outage was being ended, and must come back first; \
+                "{monitor} may have left as the last outage was being ended, and must come back first; \
                  if its machine is off and stays so, run `ceph auth rm {permit}`"
             );
         }
@@ -198,7 +198,8 @@ pub async fn lower(node: &Node) -> Result<()> {
     struct Created {
         key: String,
     }
-    let away: String = Quorum::look(node).await?.absent().map(without).collect();
+    let quorum = Quorum::look(node).await?;
+    let away: String = quorum.absent().map(|monitor| without(&quorum, monitor)).collect();
     let permit = format!("{PERMIT}{}{away}", Uuid::new_v4());
     let mut create = program(node, "ceph");
     create.args(["--format", "json", "auth", "get-or-create", &permit, "mon", "allow rw"]);
@@ -320,18 +321,26 @@ mod tests {
 
     #[test]
     fn a_monitor_that_is_gone_holds_up_the_guard_only_until_its_sessions_have_ended() {
-        let permits = [format!("{PERMIT}1{}", without("c"))];
+        let permits = [format!("{PERMIT}1{}", without(&quorum("abc", "ab", 0), "c"))];
         assert!(monitors_with_sessions(&quorum("abc", "ab", 1), &permits).is_err());
         assert_eq!(monitors_with_sessions(&quorum("abc", "ab", 60), &permits).unwrap(), ["a", "b"]);
     }
 
     #[test]
     fn a_monitor_that_has_left_since_a_permit_was_made_is_waited_for() {
-        for permit in [format!("{PERMIT}1"), format!("{PERMIT}1{}", without("a"))] {
+        for permit in [format!("{PERMIT}1"), format!("{PERMIT}1{}", without(&quorum("abc", "bc", 0), "a"))] {
             let permits = [permit];
             assert!(monitors_with_sessions(&quorum("abc", "ab", 86_400), &permits).is_err());
             assert!(monitors_with_sessions(&quorum("abc", "abc", 0), &permits).is_ok());
         }
+    }
+
+    #[test]
+    fn a_monitor_that_may_have_been_back_since_a_permit_was_made_is_waited_for() {
+        let mut quorum = quorum("abc", "ab", 86_400);
+        let permits = [format!("{PERMIT}1{}", without(&quorum, "c"))];
+        quorum.election_epoch += 4;
+        assert!(monitors_with_sessions(&quorum, &permits).is_err());
     }
 
     #[test]

@@ -74,6 +74,7 @@ impl Service for Monitor {
     async fn settle(&self, node: &Node) -> Result<()> {
         voters::remove_retired(node, &joined(node).await?).await?;
         node.mark_founded(None)?;
+        note_address(node)?;
         if node.cell().spans_racks() { racks::spread(node).await } else { Ok(()) }
     }
 
@@ -221,13 +222,30 @@ async fn announce_address(node: &Node) -> Result<()> {
     let (name, address) = (&node.me.name, node.plan.address(&node.me));
     let map: Value = ask(node, "mon dump").await?;
     let known = map["mons"].as_array().into_iter().flatten().find(|monitor| monitor["name"] == *name);
-    if known.is_some_and(|monitor| monitor["public_addrs"]["addrvec"][0]["addr"] != address) {
+    let Some(listed) = known.and_then(|monitor| monitor["public_addrs"]["addrvec"][0]["addr"].as_str())
+    else {
+        return voters::announce_newcomer(node).await;
+    };
+    if listed != address {
+        files::write_checked(&address_note(node), listed)?;
         tell(node, &format!("mon set-addrs {name} [v2:{address}]")).await?;
-        if !is_empty(node)? {
-            copy_map(node).await.context("its store cannot be given its new address")?;
-        }
+    }
+    if !is_empty(node).unwrap_or(true)
+        && files::read_checked(&address_note(node))?.is_some_and(|it| it != address)
+    {
+        copy_map(node).await.context("its store cannot be given its new address")?;
+        note_address(node)?;
     }
     Ok(())
+}
+
+/// Has the address that its store has for it, so that a move which was interrupted is finished.
+fn address_note(node: &Node) -> PathBuf {
+    node.folder().join("address")
+}
+
+fn note_address(node: &Node) -> Result<()> {
+    files::write_checked(&address_note(node), &node.plan.address(&node.me))
 }
 
 /// A monitor listens at the address that its own store has for it.

@@ -3,12 +3,17 @@
 //! A monitor with a new name joins by itself, and the one that it replaces stays in the map. Four need three for a
 //! majority, so with that one gone they could not lose another.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::{poll, tell};
+use super::{ask, poll, tell};
 use crate::node::Node;
 use crate::plan::{Role, VOTERS};
+
+/// Has the name of the monitor that was the last to join.
+const NEWCOMER: &str = "pagefold/newcomer";
 
 /// The monitors that agree with each other, and all that have a vote.
 #[derive(Deserialize)]
@@ -16,6 +21,7 @@ pub struct Quorum {
     pub quorum_names: Vec<String>,
     /// Seconds since their election.
     pub quorum_age: u64,
+    pub election_epoch: u64,
     monmap: Map,
 }
 
@@ -64,10 +70,20 @@ impl Quorum {
     }
 }
 
+/// For a monitor that is about to join under a new name.
+pub async fn announce_newcomer(node: &Node) -> Result<()> {
+    tell(node, &format!("config-key set {NEWCOMER} {}", node.me.name)).await.map(drop)
+}
+
 /// Takes the vote from each monitor that has stopped, and whose place another has taken.
 pub async fn remove_retired(node: &Node, quorum: &Quorum) -> Result<()> {
     let planned: Vec<_> = node.cell().with_role(Role::Mon).map(|monitor| monitor.name.as_str()).collect();
     for name in quorum.retired(&planned) {
+        // Nobody has taken the place of the last to join, so it is this configuration that is out of date.
+        let keys: BTreeMap<String, String> = ask(node, &format!("config-key dump {NEWCOMER}")).await?;
+        if keys.get(NEWCOMER).is_some_and(|it| it == name) && quorum.voters().last() == Some(name) {
+            continue;
+        }
         tracing::warn!("{name} is no longer in the configuration, and loses its vote");
         tell(node, &format!("mon remove {name}")).await?;
     }
@@ -84,8 +100,9 @@ pub mod tests {
     pub fn quorum(voters: &str, present: &str, quorum_age: u64) -> Quorum {
         let mons: Vec<_> = voters.chars().map(|name| json!({"name": name})).collect();
         let present: Vec<_> = present.chars().collect();
-        from_value(json!({"quorum_names": present, "quorum_age": quorum_age, "monmap": {"mons": mons}}))
-            .unwrap()
+        from_value(json!({"quorum_names": present, "quorum_age": quorum_age,
+            "election_epoch": 8, "monmap": {"mons": mons}}))
+        .unwrap()
     }
 
     #[test]
