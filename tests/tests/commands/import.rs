@@ -141,3 +141,14 @@ fn a_locked_file_is_not_called_damaged() {
     holder.run("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT");
     assert_refused(pagefold.client(binary()).args(["import", "file", "shop"]), "has it locked");
 }
+
+#[test]
+fn an_export_keeps_a_files_mode_and_a_link_to_it() {
+    use std::os::unix::fs::{MetadataExt, symlink};
+    let (pagefold, private) = (Pagefold::serve(), tempfile::NamedTempFile::new().unwrap());
+    pagefold.open("shop").run("CREATE TABLE t(x)");
+    symlink(private.path(), pagefold.path("link")).unwrap();
+    pagefold.command(&["export", "shop", "link"]);
+    let file = private.path().metadata().unwrap();
+    assert_eq!((file.mode() & 0o777, file.len() > 0), (0o600, true));
+}

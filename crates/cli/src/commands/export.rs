@@ -1,7 +1,7 @@
 use std::fs::{File, Permissions};
 use std::io::{Seek, Write};
 use std::ops::RangeInclusive;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
@@ -42,7 +42,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
-    ensure!(examine(file)?.is_none_or(|it| it.is_file()), "that is not a regular file; name a new one");
+    let old = examine(file)?;
+    ensure!(old.as_ref().is_none_or(|it| it.is_file()), "that is not a regular file; name a new one");
+    // It takes the place of what a link leads to, and has its mode.
+    let file = &if old.is_some() { file.canonicalize()? } else { file.clone() };
     ensure!(*force || !has_content(file)?, "the file exists; choose another, or pass --force to replace it");
     for side_file in SIDE_FILES.map(|suffix| with_suffix(file, suffix)) {
         ensure!(
@@ -56,8 +59,15 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
     let length = source.db.size();
 
     let folder = file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let mut partial =
-        tempfile::Builder::new().permissions(Permissions::from_mode(0o644)).tempfile_in(folder)?;
+    let mut partial = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(if old.is_some() { 0o600 } else { 0o644 }))
+        .tempfile_in(folder)?;
+    if let Some(old) = old {
+        // Only root can give a file away. If the group can't be kept, its rights don't pass to another.
+        _ = fchown(&partial, Some(old.uid()), None);
+        let rights = if fchown(&partial, None, Some(old.gid())).is_ok() { 0o777 } else { 0o707 };
+        partial.as_file().set_permissions(Permissions::from_mode(old.mode() & rights))?;
+    }
     let progress = output::progress("exporting", length);
     copy(&mut source, |chunk| {
         let (offset, bytes) = (partial.stream_position()?, chunk.len() as u64);
