@@ -50,6 +50,10 @@ impl Kinship {
         Err(format!("etcd at {} is not of the group that most of the listed URLs lead to", channel.address))
     }
 
+    pub fn is_ours(&self, header: Option<&ResponseHeader>) -> bool {
+        header.is_some_and(|it| self.known.lock().ours == Some(it.cluster_id))
+    }
+
     /// Finds out which group is ours, unless that is known.
     pub async fn settle(&self, members: &[Arc<Channel>]) -> Result<(), Failure> {
         if self.known.lock().ours.is_some() {

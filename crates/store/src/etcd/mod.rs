@@ -1,6 +1,7 @@
 //! The commit store of a cluster: one etcd group.
 
 mod channel;
+mod each_member;
 mod kinship;
 mod leader;
 mod member;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::stream::{BoxStream, FuturesUnordered};
+use futures::stream::BoxStream;
 
 use self::channel::{Channel, Failure};
 use self::kinship::Kinship;
@@ -49,6 +50,7 @@ pub struct Etcd {
     revisions: Mutex<BTreeMap<u64, i64>>,
     reads: ReadQueue<(Bytes, Bytes, i64, bool), Vec<KeyValue>>,
     room: Option<Arc<Room>>,
+    credentials: Credentials,
 }
 
 impl Etcd {
@@ -62,7 +64,7 @@ impl Etcd {
     pub fn with_credentials(urls: &str, credentials: &Credentials) -> Result<Self, StoreError> {
         let members = Channel::for_group(urls, credentials)?;
         let kinship = Kinship::new(members.len(), false);
-        Ok(Self::led_by(Leader::new(members, kinship)))
+        Ok(Self::led_by(Leader::new(members, kinship), credentials))
     }
 
     /// Several clients of one group, each with connections of its own.
@@ -73,11 +75,17 @@ impl Etcd {
         let mut all =
             (0..N).map(|_| Channel::for_group(urls, &credentials)).collect::<Result<Vec<_>, _>>()?;
         let kinship = Kinship::new(all[0].len(), !is_supervised);
-        Ok(std::array::from_fn(|_| Self::led_by(Leader::new(all.remove(0), kinship.clone()))))
+        Ok(std::array::from_fn(|_| Self::led_by(Leader::new(all.remove(0), kinship.clone()), &credentials)))
     }
 
-    fn led_by(leader: Arc<Leader>) -> Self {
-        Self { leader, revisions: Mutex::default(), reads: ReadQueue::new(), room: None }
+    fn led_by(leader: Arc<Leader>, credentials: &Credentials) -> Self {
+        Self {
+            leader,
+            revisions: Mutex::default(),
+            reads: ReadQueue::new(),
+            room: None,
+            credentials: credentials.clone(),
+        }
     }
 
     /// Has its writes counted against the group's room.
@@ -200,21 +208,9 @@ impl CommitStore for Etcd {
         limit: usize,
         with_values: bool,
     ) -> BoxStream<'_, Result<Entries, StoreError>> {
-        let request = scan_request(range, limit).map(|it| RangeRequest { keys_only: !with_values, ..it });
+        let Some(request) = scan_request(range, limit) else { return Box::pin(futures::stream::empty()) };
         let time_limit = if with_values { VALUES_LIMIT } else { KEYS_LIMIT };
-        let answers = self.leader.members().iter().enumerate().filter_map(|(number, member)| {
-            let request = request.clone()?;
-            Some(async move {
-                let found = member.call_within(time_limit, &request).await?;
-                self.leader.kinship().settle(self.leader.members()).await?;
-                self.leader
-                    .kinship()
-                    .check(number, member, found.header.as_ref())
-                    .map_err(StoreError::Refused)?;
-                Ok(entries(found.kvs))
-            })
-        });
-        Box::pin(answers.collect::<FuturesUnordered<_>>())
+        each_member::scan(self, RangeRequest { keys_only: !with_values, ..request }, time_limit)
     }
 
     async fn replicas(&self) -> Result<Vec<Vec<String>>, StoreError> {
