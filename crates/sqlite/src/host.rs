@@ -11,7 +11,7 @@ use std::sync::Arc;
 use pagefold_bytecode::{Unsupported, Value};
 use pagefold_callbacks::{HostView, StatementView, sql};
 use pagefold_client::{IndexRecipe, Obstacle, Statements, TreeSet};
-use pagefold_format::Key;
+use pagefold_format::{Key, Shape};
 
 use crate::api::{Api, optional};
 use crate::database::Database;
@@ -482,6 +482,20 @@ impl Statements for Host {
 
     fn index_recipe(&self) -> Option<IndexRecipe> {
         self.recipe_of(self.only_running()?)
+    }
+
+    fn refit(&self, from: Shape, to: Shape) -> bool {
+        // Inside a transaction, or in a check that is under way, the application may have measured the file.
+        let is_due = self.autocommit()
+            && self.running().any(Statement::is_waiting_query)
+            && self.running().all(|it| it.sql().is_some() && !it.has_verb(&["pragma", "begin"]));
+        let pager = (is_due && self.index() == Some(0)).then(|| self.pager()).flatten();
+        // SAFETY: it is the main database's, and SQLite holds the connection's mutex.
+        let is_done = pager.is_some_and(|pager| unsafe { pager.change_shape(self.db(), from, to) });
+        if is_done {
+            self.release_memory();
+        }
+        is_done
     }
 
     fn values(&self) -> Option<Key> {

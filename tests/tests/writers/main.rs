@@ -7,6 +7,7 @@ mod generality;
 mod kept_pages;
 mod late_commits;
 mod lone_statements;
+mod loops;
 mod loose_rowids;
 mod merges;
 mod moving_snapshots;

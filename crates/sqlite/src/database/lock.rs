@@ -292,6 +292,9 @@ impl Database {
                 false if is_asked_for => self.connection.insist_on_lock(),
                 false => {}
             }
+        } else if self.connection.can_refit() {
+            // Only a commit that directly follows its snapshot lets the cursor beside it go on to another write.
+            self.connection.make_exclusive(false, &mut self.waiter)?;
         }
         self.connection.begin_write().map(|()| needs_lock)
     }

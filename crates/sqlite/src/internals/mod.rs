@@ -7,6 +7,7 @@
 //!   megabyte of a blob.
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
 //! - A file's `journal_mode` and the lock that SQLite takes it to have, from inside a call to that file (`pager`).
+//! - A setter for the length of a file that is being read (`length`).
 //! - Whether a connection has an update hook or a progress handler (`hooks`), or a pre-update hook (`preupdate`).
 //! - How many of its statements are running (`activity`), without a look at each that is prepared.
 //! - A getter for a connection's trace callback (`trace_hook`).
@@ -22,6 +23,7 @@ mod activity;
 mod counters;
 mod hooks;
 mod interruption;
+mod length;
 mod pager;
 mod preupdate;
 mod program;

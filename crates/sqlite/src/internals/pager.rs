@@ -12,6 +12,7 @@ use crate::ffi;
 const DELETE: u8 = 0;
 const OFF: u8 = 2;
 const WAL: u8 = 5;
+const READER: u8 = 1;
 /// The state of a pager that has begun to write, and has changed nothing.
 const WRITER_LOCKED: u8 = 2;
 
@@ -27,6 +28,8 @@ struct Fields {
     _settings: [u8; 11],
     state: u8,
     lock: u8,
+    _flags: [u8; 6],
+    page_count: u32,
 }
 
 /// A pager. It must not be kept beyond the call of SQLite's in which it was found.
@@ -50,6 +53,22 @@ impl Pager {
                 && (*pager).journal_mode <= WAL;
             is_pager.then_some(Self(pager))
         }
+    }
+
+    pub(super) fn address(&self) -> usize {
+        self.0.addr()
+    }
+
+    /// Whether its transaction has only read, in a file of this length.
+    pub(super) fn is_reading(&self, page_count: u32) -> bool {
+        // SAFETY: the pager is still open.
+        unsafe { ((*self.0).state, (*self.0).page_count) == (READER, page_count) }
+    }
+
+    /// The b-tree and page 1 must be given the same length.
+    pub(super) unsafe fn set_page_count(&self, page_count: u32) {
+        // SAFETY: the pager is still open.
+        unsafe { (*self.0).page_count = page_count }
     }
 
     pub fn has_no_journal(&self) -> bool {

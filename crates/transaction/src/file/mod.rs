@@ -2,6 +2,7 @@
 
 mod catalog;
 mod context;
+mod refit;
 mod spared;
 
 use std::sync::Arc;

@@ -1,0 +1,65 @@
+//! Taking the lock at a version of another length or free list, for a write beside a cursor that has kept an old snapshot.
+//!
+//! Each `tell` gives SQLite the second shape for the first, and has it forget all pages that no cursor holds. It says whether it has.
+
+use pagefold_format::{PageSet, Shape};
+use pagefold_protocol::transaction::{Position, Snapshot};
+
+use super::{FileState, RowReads};
+use crate::{Context, Error, Transaction, View};
+
+impl Transaction {
+    /// Whether it has only read an exact view, and a request for the lock can name all that it has read.
+    pub fn can_refit(&self, tell: impl FnOnce(Shape, Shape) -> bool) -> bool {
+        let file = &self.file;
+        file.view.is_exact()
+            && !self.is_post_commit()
+            && file.written_count() == 0
+            && self.rows().is_none_or(|it| !it.has_begun() && it.is_at_rest() && it.anchors(file).is_empty())
+            && tell(file.view.shape(), file.view.shape())
+    }
+
+    /// What such a one tells the owner in that request.
+    pub fn position_for_refit(&self) -> Position {
+        Position {
+            snapshot: self.file.snapshot.version,
+            reads: self.file.reads_in_use(),
+            ceiling: u32::MAX,
+            losses: 0,
+        }
+    }
+
+    /// Fits its view to the snapshot that came with the lock.
+    pub fn refit(
+        &mut self,
+        snapshot: Snapshot,
+        tell: impl FnOnce(Shape, Shape) -> bool,
+    ) -> Result<(), Error> {
+        let reads = self.file.reads_in_use();
+        let FileState { view, read_set, write_set, .. } = &mut self.file;
+        if snapshot.shape.page_size != view.shape().page_size || !tell(view.shape(), snapshot.shape) {
+            return Err(Error::overtaken());
+        }
+        let freed = read_set.reads() - &reads;
+        read_set.keep(reads, &freed);
+        *view = View::exact(snapshot.shape, view.change_counter());
+        write_set.take(view.shape());
+        Ok(())
+    }
+
+    /// Goes on from that snapshot. The view fits no other now, so if it can't, the transaction has failed.
+    pub fn follow_refit(&mut self, snapshot: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
+        let is_there = self.between_pages(|file| file.follow(snapshot, context));
+        is_there
+            .and_then(|it| it.then_some(()).ok_or_else(Error::overtaken))
+            .inspect_err(|it| self.fail(it.clone()))
+    }
+}
+
+impl FileState {
+    /// Others may have used the pages that its own commits have freed.
+    fn reads_in_use(&self) -> PageSet {
+        let reads = self.read_set.reads();
+        self.view.free_pages().map_or_else(|| reads.clone(), |free| reads - &**free)
+    }
+}
