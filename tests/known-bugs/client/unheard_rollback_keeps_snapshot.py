@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""One statement reads the past after a failed write to a temporary R-tree has rolled back a transaction that only read the
+"""One statement that needs only page 1 reads the past after a failed write to a temporary R-tree has rolled back a transaction that only read the
 database.
 
 The application has set its trace callback inside that transaction. The control sets none. A local file in WAL mode does the
@@ -16,10 +16,11 @@ def is_stale(name, has_callback):
     app.executescript("""CREATE TABLE t(n); INSERT INTO t VALUES (0);
         CREATE VIRTUAL TABLE temp.zones USING rtree(id, west, east); INSERT INTO zones VALUES (1, 1, 2);
         BEGIN; SELECT n FROM t""")
+    app.execute("PRAGMA user_version").fetchall()
     has_callback and app.set_trace_callback(lambda sql: None)
     need(failed(attempt(app, "UPDATE OR ROLLBACK zones SET west = 9")), "the write did not fail")
-    other.execute("UPDATE t SET n = 1")
-    return attempt(app, "SELECT n FROM t") == [(0,)]
+    other.execute("PRAGMA user_version = 1")
+    return attempt(app, "PRAGMA user_version") == [(0,)]
 
 
 need(not is_stale("control", False), "the control failed")

@@ -89,7 +89,7 @@ fn a_cursor_left_open_across_a_commit_shows_no_state_that_never_was() {
     let mut rows = select.query([]).unwrap();
     rows.next().unwrap();
     other.run("UPDATE seen SET n = (SELECT n FROM counter)");
-    add(&db, 1);
+    db.run("BEGIN; UPDATE counter SET n = n + 1; COMMIT");
     // Its own commit came after the other, so it must not be shown without it.
     assert_eq!(code(db.execute_batch("SELECT * FROM seen")), SQLITE_BUSY_SNAPSHOT);
     assert_eq!(count(&db), 1);
@@ -106,7 +106,7 @@ fn a_copy_that_cannot_read_on_beside_an_open_cursor_leaves_no_half() {
     let mut rows = select.query([]).unwrap();
     rows.next().unwrap();
     other.run("UPDATE big SET body = randomblob(length(body)) WHERE id = 100");
-    add(&db, 1);
+    db.run("BEGIN; UPDATE counter SET n = n + 1; COMMIT");
     db.execute_batch("BEGIN; INSERT INTO copy SELECT body FROM big WHERE id > 0").unwrap_err();
     assert_eq!(db.number("SELECT count(*) FROM copy"), 0);
 }

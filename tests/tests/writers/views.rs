@@ -127,7 +127,7 @@ fn a_backup_beside_a_cursor_that_was_left_open_across_a_commit_skips_no_page() {
     let mut rows = query.query([]).unwrap();
     rows.next().unwrap();
     other.run("UPDATE accounts SET note = randomblob(400) WHERE id = 100");
-    db.run("INSERT INTO letters(body) VALUES ('')");
+    db.run("BEGIN; INSERT INTO letters(body) VALUES (''); COMMIT");
     assert_eq!(code(back_up(&db)), SQLITE_BUSY_SNAPSHOT);
     drop(rows);
     back_up(&db).unwrap();
