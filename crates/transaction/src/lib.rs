@@ -21,6 +21,7 @@ mod error;
 mod file;
 mod post_commit;
 mod read_set;
+mod refit;
 mod rows;
 mod status;
 mod transaction;

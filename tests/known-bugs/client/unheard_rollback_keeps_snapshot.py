@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""One statement that needs only page 1 reads the past after a failed write to a temporary R-tree has rolled back a transaction that only read the
-database.
+"""One statement that needs only page 1 reads the past after a failed write to a temporary R-tree has rolled back
+a transaction that only read the database.
 
 The application has set its trace callback inside that transaction. The control sets none. A local file in WAL mode does the
 same. Cause: SQLite keeps its lock for the R-tree's blob, and from the new callback on it makes no call to the extension at

@@ -2,7 +2,6 @@
 
 mod catalog;
 mod context;
-mod refit;
 mod spared;
 
 use std::sync::Arc;

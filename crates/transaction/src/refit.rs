@@ -5,7 +5,7 @@
 use pagefold_format::{PageSet, Shape};
 use pagefold_protocol::transaction::{Position, Snapshot};
 
-use super::{FileState, RowReads};
+use crate::file::{FileState, RowReads};
 use crate::{Context, Error, Transaction, View};
 
 impl Transaction {
