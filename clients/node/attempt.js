@@ -8,7 +8,7 @@ const { busy } = require("./errors");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
- * @typedef {{ db?: Database, refusal?: Error, hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
+ * @typedef {{ db?: Database, refusal?: Error, isOnStack?: boolean, hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
  */
 
 const NEEDS_LOCK = "the transaction must begin again under the lock";
@@ -17,6 +17,8 @@ const NEEDS_LOCK = "the transaction must begin again under the lock";
 const attempts = new AsyncLocalStorage();
 /** @type {WeakMap<object, Attempt>} */
 const makers = new WeakMap();
+/** @type {WeakMap<object, Attempt>} */
+const readers = new WeakMap();
 let isWatchingStreams = false;
 
 function noteEffects() {
@@ -37,7 +39,9 @@ function noteWrite(file, db) {
   if (attempt?.refusal) throw attempt.refusal;
   if (!attempt?.db || attempt.db === db) return;
   // A second connection to the same database would wait for that very lock.
-  if (!attempt.needsLock && path.resolve(file) === path.resolve(attempt.db.name)) attempt.hasEffects = true;
+  const isSame = !attempt.needsLock && path.resolve(file) === path.resolve(attempt.db.name);
+  // Beside a function that awaits, this may be a timer's write, where nothing would catch an error.
+  if (isSame || !attempt.isOnStack) attempt.hasEffects = true;
   else noteEffects();
 }
 
@@ -56,6 +60,20 @@ function inAttemptsAfter(owner, name, listener) {
   };
 }
 
+/**
+ * Nothing tells who has made a web stream. So a repeat fails as it comes to one that a lost call, with its deadline, has read.
+ * @param {Attempt} attempt
+ * @param {object} stream
+ */
+function noteWebRead(attempt, stream) {
+  const earlier = readers.get(stream);
+  if (earlier !== attempt && earlier?.deadline === attempt.deadline) {
+    Object.assign(attempt, { hasEffects: true, needsLock: true });
+    throw busy("the transaction has lost a conflict, and its stream can't be read again");
+  }
+  readers.set(stream, attempt);
+}
+
 /** A repeat would find a stream used up, unless the function makes it. Node has no hook for this. */
 function watchStreams() {
   if (isWatchingStreams) return;
@@ -63,8 +81,10 @@ function watchStreams() {
   inAttemptsAfter(EventEmitter, "init", (attempt, emitter) => makers.set(emitter, attempt));
   // An iterator has read nothing as it is made, so the function can still begin again.
   for (const name of [Symbol.asyncIterator, "iterator"]) inAttemptsAfter(Readable.prototype, name, noteEffects);
+  for (const name of [Symbol.asyncIterator, "values", "getReader"]) inAttemptsAfter(ReadableStream.prototype, name, noteWebRead);
   for (const name of ["read", "resume"]) {
-    inAttemptsAfter(Readable.prototype, name, (attempt, _, result) => (attempt.hasEffects ||= result !== null));
+    // HTTP's sockets outlast their messages, each of which is a stream of its own.
+    inAttemptsAfter(Readable.prototype, name, (attempt, stream, result) => (attempt.hasEffects ||= result !== null && !("_httpMessage" in stream)));
   }
 }
 

@@ -56,6 +56,11 @@ const sleepers = new Set();
  * @type {WeakMap<Database.Database, object>}
  */
 const enclosed = new WeakMap();
+/**
+ * Those whose transaction the program has itself committed, as a migration does before VACUUM.
+ * @type {WeakSet<Database.Database>}
+ */
+const haveSteppedOut = new WeakSet();
 /** @type {WeakMap<Database.Database, boolean>} */
 const arePagefold = new WeakMap();
 /**
@@ -146,7 +151,7 @@ function makeWay(db, transaction) {
  */
 function watch(db, sql, isPrograms, run) {
   if (!NO_WRITE.test(sql)) noteWrite(db.name, db);
-  if (enclosed.has(db) && !db.inTransaction && (!NO_WRITE.test(sql) || SAVEPOINT.test(sql))) {
+  if (enclosed.has(db) && !db.inTransaction && !haveSteppedOut.has(db) && (!NO_WRITE.test(sql) || SAVEPOINT.test(sql))) {
     throw new Database.SqliteError("the transaction has ended, so this write would be saved without the rest", "SQLITE_ABORT");
   }
   if (COMMIT.test(sql) && enclosed.has(db) && enclosed.get(db) === attempts.getStore()) {
@@ -171,6 +176,7 @@ function watch(db, sql, isPrograms, run) {
   try {
     const result = run(takesLock ? sql.replace(UNNAMED_BEGIN, "BEGIN$1 TRANSACTION locked") : sql);
     if (takesLock && SAVEPOINT.test(sql) && db.inTransaction) takeLock(db);
+    if (COMMIT.test(sql) && enclosed.has(db) && attempts.getStore()?.db !== db) haveSteppedOut.add(db);
     if (!transaction && haveSavedSince.has(db) && !NO_WRITE.test(sql)) haveSavedSince.set(db, true);
     return result;
   } finally {
@@ -187,6 +193,7 @@ function watch(db, sql, isPrograms, run) {
 function noteBegin(db, sql, known) {
   const transaction = { ...known, mayMakeWay: PLAIN_BEGIN.test(sql), isConcurrent: sql === BEGIN_CONCURRENT, began: performance.now() };
   open.set(db, transaction);
+  haveSteppedOut.delete(db);
   if (sql === BEGIN_OF_TYPEORM && mayBeTypeORMs(db)) haveSavedSince.delete(db);
   else haveSavedSince.set(db, false);
   state.sharesTransactions ||= transaction.mayAwait && !isLent(db);

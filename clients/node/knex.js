@@ -19,6 +19,47 @@ const [COMMITS, ROLLS_BACK] = [1, 2];
  * @type {WeakMap<Transaction, unknown>}
  */
 const failures = new WeakMap();
+/**
+ * Copies of errors that a transaction's own promise reports as well.
+ * @type {WeakSet<object> | undefined}
+ */
+let echoes;
+/**
+ * The others are handles, whose failure only `commit()` reports.
+ * @type {WeakSet<Transaction>}
+ */
+const haveCallbacks = new WeakSet();
+
+/**
+ * Stands in for the method that calls the callback. A handle's is a promise's own `resolve`.
+ * @this {Transaction}
+ * @param {unknown} config
+ * @param {Function} callback
+ */
+function evaluate(config, callback) {
+  if (callback.name || !String(callback).includes("[native code]")) haveCallbacks.add(this);
+  return Object.getPrototypeOf(this)._evaluateContainer.call(this, config, callback);
+}
+
+/**
+ * A callback's `.then(trx.commit, trx.rollback)` makes a promise that nobody handles, which must not end the process.
+ * @param {Transaction} transaction
+ */
+function errorOfCommit(transaction) {
+  const error = failures.get(transaction);
+  if (!haveCallbacks.has(transaction) || !(error instanceof Error)) return error;
+  if (!echoes) {
+    const known = (echoes = new WeakSet());
+    const { emit } = process;
+    // A listener would silence every other rejection too.
+    Object.assign(process, {
+      emit: (/** @type {any[]} */ ...args) => (args[0] === "unhandledRejection" && known.has(args[1])) || Reflect.apply(emit, process, args),
+    });
+  }
+  const echo = Object.assign(Object.create(Object.getPrototypeOf(error)), error, { message: error.message, stack: error.stack });
+  echoes.add(echo);
+  return echo;
+}
 
 /**
  * Stands in for the method by which a transaction sends the statements that begin and end it.
@@ -49,7 +90,7 @@ function query(db, sql, ending, value) {
     }
   };
   try {
-    const outcome = plainly().then((result) => (ending === COMMITS && failures.has(this) ? Promise.reject(failures.get(this)) : result));
+    const outcome = plainly().then((result) => (ending === COMMITS && failures.has(this) ? Promise.reject(errorOfCommit(this)) : result));
     // A caller that does not await this one learns from the transaction's own promise.
     outcome.catch(() => {});
     return outcome;
@@ -61,11 +102,18 @@ function query(db, sql, ending, value) {
 /** Knex's transaction is an emitter that gives itself a `trxClient`. That finds it in any copy of Knex, even a bundled one. */
 function watchKnex() {
   const ordinary = { configurable: true, writable: true };
+  Object.defineProperty(EventEmitter.prototype, "txid", {
+    configurable: true,
+    set(value) {
+      Object.defineProperty(this, "txid", { ...ordinary, enumerable: true, value });
+      if (this._evaluateContainer) Object.defineProperty(this, "_evaluateContainer", { ...ordinary, value: evaluate });
+    },
+  });
   Object.defineProperty(EventEmitter.prototype, "trxClient", {
     configurable: true,
     set(value) {
       Object.defineProperty(this, "trxClient", { ...ordinary, enumerable: true, value });
-      if ("txid" in this && typeof this.query === "function") Object.defineProperty(this, "query", { ...ordinary, value: query });
+      if (Object.hasOwn(this, "txid") && typeof this.query === "function") Object.defineProperty(this, "query", { ...ordinary, value: query });
     },
   });
 }

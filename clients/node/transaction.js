@@ -97,7 +97,7 @@ async function atOnce(db, work, attempt) {
   if (db.inTransaction) throw busy("the connection is in another request's transaction");
   beginUnlessHindered(db, () => beginAlone(db, beginning(attempt)));
   try {
-    attempt.db = db;
+    Object.assign(attempt, { db, isOnStack: true });
     enclosed.set(db, attempt);
     const result = work();
     if (typeof result?.then === "function") {
@@ -111,6 +111,7 @@ async function atOnce(db, work, attempt) {
     db.exec("COMMIT");
     return result;
   } finally {
+    Object.assign(attempt, { db: undefined, isOnStack: false });
     enclosed.delete(db);
     if (db.inTransaction) db.exec("ROLLBACK");
   }

@@ -22,3 +22,5 @@ that the walk can't reach. A view's user is read again inside the transaction, a
 | Whatever has `__next__` is an iterator. | This was built. Flask's `request` is a proxy with every special method, so a function that named it took the lock. |
 
 A plain value that the program itself stores, such as a number in its own dictionary, can't be told from a counter, and stays.
+
+Putting back what the walk had found [damaged other threads](repeat-changes-shared-objects.md), and most of that has been replaced.

@@ -1,30 +1,35 @@
 """A repeat starts from the same inputs as the first call, and from nothing that a lost call has read.
 
-Before the first call this notes the state of what the function can reach. After a loss it puts that back. What can't be put
-back, such as a generator, has the function run under the lock instead. The program's own counters and flags are left alone.
+Other threads may be using whatever the function can reach. So a loss puts back only the request that it was handed, and takes
+away only what that very call has loaded. The rest is just looked at: what a call would use up, such as a file or a cache, has
+it run under the lock, and what is found changed stops the repeat. The program's own counters and flags are left alone.
 """
 
 import functools
 import gc
 import io
 import itertools
+import mmap
 import operator
+import queue
 import sqlite3
 import sys
 import tempfile
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from types import CellType, FunctionType, GeneratorType
 from typing import Any
 from weakref import WeakValueDictionary
 
-from ._reach import MOST_ITEMS, attributes, container_kind, is_opaque, named_globals, parts, walk
-from ._streams import Replay, extent
+from ._reach import MOST_ITEMS, attributes, container_kind, handed, is_machinery, is_opaque, named_globals, names_in, parts, walk
+from ._streams import Replay
 
 _ENDLESS = (itertools.count, itertools.cycle, itertools.repeat)
 _MEMOIZED = type(functools.cache(int))
 _ABSENT = object()
+_TAKING = frozenset({"pop", "popleft", "heappop", "remove", "discard", "clear"})
+_STALE = "it has stored objects that it loaded among other things"
 
 #: Each looks after one framework's objects. It returns the parts to go on with, or `None` for an object that is not its own.
 keepers: list[Callable[["Inputs", Any], Iterable[Any] | None]] = []
@@ -42,23 +47,27 @@ class Inputs:
         self.are_fleeting = False
         #: The objects that the present call has loaded from the database, by their `id`.
         self.loaded: WeakValueDictionary[int, Any] = WeakValueDictionary()
+        #: The `id` of each object that the function was handed, or that is a part of a request which it was handed.
+        self.own: set[int] = set()
+        self._takes_items = False
+        self._undoing: list[Callable[[], object]] = []
         self._seen: dict[int, Any] = {}
         self._whole: dict[int, Any] = {}
         self._steps: list[Callable[[], object]] = []
         self._replays: list[Replay] = []
 
     def note_function(self, work: Any) -> None:
-        given = work
+        given, ambient = work, _ambient()
+        near: dict[int, Any] = {}
+        walk([work, *ambient], handed, near)
+        self.own.update(near)
         while type(work) is functools.partial:
-            arguments = (*work.args, *work.keywords.values())
-            for argument in (it for it in arguments if container_kind(it) is dict):
-                self.on_loss(_refill, argument, _copy(argument))
-            self._note_lengths(arguments)
+            self._note_lengths((*work.args, *work.keywords.values()))
             work = work.func
         if type(work) is FunctionType:
             # A global dictionary is most often a cache, from which other threads remove things.
             self._note_lengths(it for it in named_globals(work) if container_kind(it) is not dict)
-        self.note(given, *_ambient())
+        self.note(given, *near.values())
 
     def _note_lengths(self, variables: Iterable[Any]) -> None:
         for it in filter(container_kind, variables):
@@ -71,13 +80,36 @@ class Inputs:
     def on_loss(self, step: Callable[..., object], *arguments: Any) -> None:
         self._steps.append(functools.partial(step, *arguments))
 
-    def keep_whole(self, it: Any, but: Iterable[str] = ()) -> list[Any]:
-        """Has all of an object's attributes put back, and the containers among them. It returns them, `but` for some."""
+    def undo(self, step: Callable[..., object], *arguments: Any) -> None:
+        """Takes back something that the present call has done, if that loses."""
+        self._undoing.append(functools.partial(step, *arguments))
+
+    def keep_own(self, it: Any, containers: Iterable[str] = ()) -> list[Any]:
+        """Has the attributes of one of the call's own objects put back, and the contents of some. It returns the others."""
         state = attributes(it)
         self.on_loss(_put_back, state, state.copy())
-        values = [value for name, value in state.copy().items() if name not in but]
-        self.keep_contents(*values)
-        return values
+        self.keep_contents(*map(state.get, containers))
+        return [value for name, value in state.copy().items() if name not in containers]
+
+    def pass_over(self, *objects: Any) -> None:
+        self._seen.update((id(it), it) for it in objects)
+
+    def keep_upload(self, file: Any) -> None:
+        self.pass_over(file)
+        if not file.closed:
+            self.on_loss(_rewind, file, file.tell())
+
+    def expect_unchanged(self, owner: Any) -> list[Any]:
+        """Stops the repeat if its attributes change, or the containers among them. It returns them."""
+
+        def visit(it: Any) -> list[Any]:
+            if container_kind(it):
+                self.on_loss(_check_same, it, _copy(it), type(owner).__name__)
+            return parts(it) if container_kind(it) or issubclass(type(it), tuple) else []
+
+        self.are_fleeting |= _may_cache(owner)
+        walk([attributes(owner)], visit, {})
+        return list(attributes(owner).values())
 
     def keep_contents(self, *containers: Any) -> None:
         def visit(it: Any) -> list[Any]:
@@ -97,6 +129,8 @@ class Inputs:
 
     def restore(self) -> None:
         """Comes between a lost call and the next."""
+        while self._undoing:
+            self._undoing.pop()()
         for step in self._steps:
             step()
         self.loaded.clear()
@@ -104,7 +138,7 @@ class Inputs:
     def release(self) -> None:
         for stream in self._replays:
             stream.keepers -= 1
-        for held in self._replays, self._steps, self._seen, self._whole:
+        for held in self._replays, self._steps, self._undoing, self._seen, self._whole:
             held.clear()
 
     def _visit(self, it: Any) -> Iterable[Any]:
@@ -117,44 +151,45 @@ class Inputs:
             self._replays.append(it)
             self.on_loss(it.kept.seek, it.kept.tell())
         elif issubclass(kind, io.IOBase | tempfile.SpooledTemporaryFile):
-            self._note_stream(it)
+            with suppress(AttributeError, ValueError):
+                self.are_fleeting |= not it.closed and it.readable()
             return []
+        elif issubclass(kind, mmap.mmap):
+            self.are_fleeting = True
+        elif kind in (queue.Queue, queue.LifoQueue, queue.PriorityQueue, queue.SimpleQueue):
+            self.are_fleeting |= not it.empty()
         elif issubclass(kind, sqlite3.Cursor):
             self.are_fleeting |= _has_rows_left(it)
             self.on_loss(_end_query, it)
         elif hasattr(kind, "__next__") and not _is_proxy(kind):
             self.are_fleeting |= kind not in _ENDLESS and not (kind is GeneratorType and it.gi_frame is None)
         elif kind is _MEMOIZED:
-            self.on_loss(lambda misses: it.cache_info().misses == misses or it.cache_clear(), it.cache_info().misses)
+            self.are_fleeting |= not is_machinery(attributes(it).get("__module__"))
         elif kind is CellType:
             self.on_loss(self._clean_cell, it, parts(it))
             self._note_lengths(parts(it))
         elif container_kind(it):
             self._note_container(it)
         elif kind is FunctionType:
+            if not is_machinery(it.__globals__.get("__name__")):
+                self._takes_items |= not _TAKING.isdisjoint(names_in(it.__code__))
             names = [name for name in it.__code__.co_names if name in it.__globals__]
             self.on_loss(self._clean_entries, it.__globals__, {name: it.__globals__[name] for name in names}, names)
         elif not is_opaque(kind):
-            self.on_loss(self._clean_object, it, attributes(it).copy())
+            self.are_fleeting |= _may_cache(it)
+            self.on_loss(self._clean_entries, attributes(it), attributes(it).copy())
         return parts(it)
 
-    def _note_stream(self, stream: Any) -> None:
-        with suppress(AttributeError, ValueError):
-            if stream.closed or not stream.readable():
-                return
-            try:
-                self.on_loss(_rewind, stream, *(extent(stream) if stream.writable() else (stream.tell(), None)))
-                self.are_fleeting |= not stream.seekable()
-            except OSError:
-                self.are_fleeting = True
-
     def _note_container(self, it: Any) -> None:
+        self.are_fleeting |= type(it) is deque and bool(it)
+        if container_kind(it) is not dict:
+            self.on_loss(lambda length: _check_length(it, length) if self._takes_items else None, container_kind(it).__len__(it))
         if container_kind(it).__len__(it) > MOST_ITEMS:
             return
         if container_kind(it) is dict:
             self.on_loss(self._clean_entries, it, _copy(it))
         else:
-            self.on_loss(self._clean_items, it, _copy(it))
+            self.on_loss(self._check_items, it, _copy(it))
 
     def _is_tainted(self, value: Any) -> bool:
         """Whether it holds an object that the lost call has loaded."""
@@ -166,32 +201,38 @@ class Inputs:
         if before and self._is_tainted(parts(cell)):
             [cell.cell_contents] = before
 
-    def _clean_items(self, it: Any, before: list[Any]) -> None:
+    def _check_items(self, it: Any, before: list[Any]) -> None:
         older = set(map(id, before))
-        # One at a time, since other threads may be adding theirs.
-        for place, item in reversed(list(enumerate(_copy(it)))):
-            if id(item) not in older and self._is_tainted(item):
-                if container_kind(it) is set:
-                    it.discard(item)
-                else:
-                    container_kind(it).__delitem__(it, place)
+        if any(id(item) not in older and self._is_tainted(item) for item in _copy(it)):
+            raise UsedUp(_STALE)
 
     def _clean_entries(self, it: dict[Any, Any], before: dict[Any, Any], keys: list[str] | None = None) -> None:
         for key in list(it) if keys is None else keys:
             if (value := dict.get(it, key)) is not before.get(key) and self._is_tainted(value):
+                if id(value) not in self.loaded:
+                    raise UsedUp(_STALE)
                 if key in before:
                     it[key] = before[key]
                 else:
                     it.pop(key, None)
 
-    def _clean_object(self, it: Any, before: dict[str, Any]) -> None:
-        state = attributes(it)
-        for name in state.keys() - before.keys():
-            # Only a caching property leaves an attribute under the name of a descriptor.
-            described = next((vars(kind)[name] for kind in type(it).__mro__ if name in vars(kind)), None)
-            if hasattr(type(described), "__get__") and not hasattr(type(described), "__set__") and not callable(described):
-                state.pop(name, None)
-        self._clean_entries(state, before)
+
+def _may_cache(it: Any) -> bool:
+    """Whether it has a cached property that a call could fill."""
+    kind: type = type(it)
+    return bool(_cached_properties(kind) - attributes(it).keys())
+
+
+@functools.lru_cache(maxsize=4096)
+def _cached_properties(kind: type) -> frozenset[str]:
+    kinds = (
+        (name, type(it).__name__.lower()) for base in kind.__mro__ for name, it in vars(base).copy().items() if _is_getter(it)
+    )
+    return frozenset(name for name, its in kinds if any(word in its for word in ("cache", "memo", "lazy", "reify")))
+
+
+def _is_getter(it: Any) -> bool:
+    return hasattr(type(it), "__get__")
 
 
 def _is_proxy(kind: type) -> bool:
@@ -219,9 +260,19 @@ def _put_back(container: Any, before: Any) -> None:
         (set.update if kind is set else kind.extend)(container, before)
 
 
-def _refill(argument: Any, before: dict[Any, Any]) -> None:
-    if before.keys() - argument.keys():
-        _put_back(argument, before)
+def _check_same(container: Any, before: Any, owner: str) -> None:
+    now = _copy(container)
+    if type(now) is dict:
+        now, before = [*now, *now.values()], [*before, *before.values()]
+    if len(now) != len(before) or not all(map(_is_same, now, before)):
+        raise UsedUp(f"an older {owner} has been changed")
+
+
+def _is_same(now: Any, before: Any) -> bool:
+    # Django wraps a file's name as it is first read.
+    if now is before or attributes(now).get("name", _ABSENT) is before:
+        return True
+    return type(now) is type(before) and type(now) in (str, bytes, int, float) and bool(now == before)
 
 
 def _check_length(container: Any, length: int) -> None:
@@ -229,11 +280,9 @@ def _check_length(container: Any, length: int) -> None:
         raise UsedUp(f"it has taken items from a {type(container).__name__}")
 
 
-def _rewind(stream: Any, position: int, end: int | None) -> None:
+def _rewind(stream: Any, position: int) -> None:
     try:
-        # One that has grown is an output.
-        if end is None or extent(stream)[1] == end:
-            stream.seek(position)
+        stream.seek(position)
     except (OSError, ValueError) as error:
         raise UsedUp(f"a file that it reads can't be rewound: {error}") from None
 
@@ -257,12 +306,21 @@ def _ambient() -> list[Any]:
 
 
 def _keep_wsgi(inputs: Inputs, it: Any) -> Iterable[Any] | None:
-    if type(it) is dict and "wsgi.input" in it:
+    is_environ = type(it) is dict and "wsgi.input" in it
+    is_request = (module := sys.modules.get("werkzeug.wrappers")) and issubclass(type(it), module.Request)
+    if (is_environ or is_request) and id(it) not in inputs.own:
+        inputs.are_fleeting = True
+        return []
+    if is_environ:
         inputs.replay(it, "wsgi.input")
         return []
-    if (module := sys.modules.get("werkzeug.wrappers")) and issubclass(type(it), module.Request):
+    if is_request:
         inputs.replay(attributes(it), "stream")
-        return [it.environ, *inputs.keep_whole(it, but=["environ"])]
+        inputs.own.add(id(it.environ))
+        for uploads in dict.values(attributes(it).get("files", {})):
+            for upload in uploads:
+                inputs.keep_upload(upload.stream)
+        return inputs.keep_own(it)
     return None
 
 

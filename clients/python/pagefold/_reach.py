@@ -69,25 +69,32 @@ def parts(it: Any) -> list[Any]:
     return [] if is_opaque(kind) else [*attributes(it).values(), *_slots(it)]
 
 
+def handed(it: Any) -> list[Any]:
+    """Of those, the ones that a function has as its arguments or in its closure."""
+    if type(it) is FunctionType:
+        return [*(it.__closure__ or ()), *(it.__defaults__ or ())]
+    return parts(it) if type(it) in (CellType, MethodType, functools.partial, tuple) else []
+
+
 def is_opaque(kind: type) -> bool:
-    return issubclass(kind, type | ModuleType) or _is_machinery(kind.__module__)
+    return issubclass(kind, type | ModuleType) or is_machinery(kind.__module__)
 
 
 def named_globals(function: Any) -> list[Any]:
     """Those of its own module, and of the modules that it names."""
-    if _is_machinery(function.__globals__.get("__name__")):
+    if is_machinery(function.__globals__.get("__name__")):
         return []
-    names = _names(function.__code__)
+    names = names_in(function.__code__)
     found = [function.__globals__.get(name) for name in names]
     return found + [vars(module).get(name) for module in found if type(module) is ModuleType for name in names]
 
 
 @functools.lru_cache(maxsize=4096)
-def _names(code: CodeType) -> frozenset[str]:
-    return frozenset(code.co_names).union(*(_names(it) for it in code.co_consts if type(it) is CodeType))
+def names_in(code: CodeType) -> frozenset[str]:
+    return frozenset(code.co_names).union(*(names_in(it) for it in code.co_consts if type(it) is CodeType))
 
 
-def _is_machinery(module: object) -> bool:
+def is_machinery(module: object) -> bool:
     return str(module).partition(".")[0] in _MACHINERY and not str(module).startswith(_CARRIERS)
 
 

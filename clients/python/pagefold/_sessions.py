@@ -9,7 +9,8 @@ from typing import Any, NoReturn
 
 from sqlalchemy import event, inspect
 from sqlalchemy.exc import InvalidRequestError
-from sqlalchemy.orm import Mapper, Session
+from sqlalchemy.orm import Mapper, PassiveFlag, Session
+from sqlalchemy.orm.attributes import get_history
 
 from . import _attempt
 from ._inputs import Inputs, keepers
@@ -29,13 +30,17 @@ def _keep(inputs: Inputs, it: Any) -> Iterable[Any] | None:
     state = attributes(it).get("_sa_instance_state")
     if state is None or state.session is not None:
         return None
-    inputs.keep_whole(state, but=["manager"])
+    kept = Inputs()
+    kept.keep_own(state, attributes(state).keys() - {"manager"})
     for pending in attributes(state).get("_pending_mutations", {}).values():
-        inputs.on_loss(_forget_appended, pending, list(pending.added_items))
-    for value in attributes(it).values():
+        kept.on_loss(_forget_appended, pending, list(pending.added_items))
+    for value in list(attributes(it).values()):
         if (adapter := attributes(value).get("_sa_adapter")) is not None:
-            inputs.on_loss(setattr, adapter, "invalidated", adapter.invalidated)
-    return inputs.keep_whole(it)
+            kept.on_loss(setattr, adapter, "invalidated", adapter.invalidated)
+    kept.keep_own(it, state.mapper.relationships.keys())
+    # It is put back only if the call has taken it into its session, whose rollback has emptied it.
+    inputs.on_loss(lambda: kept.restore() if id(it) in inputs.loaded else None)
+    return inputs.expect_unchanged(it)
 
 
 def _forget_appended(pending: Any, before: list[Any]) -> None:
@@ -71,9 +76,26 @@ class _Guard:
     def detached_to_persistent(self, session: Session, instance: Any) -> None:
         """A query would now answer with this object, so what it holds must be read in this transaction."""
         self._refuse_if_changed(instance)
+        state = inspect(instance)
+        columns, added = state.mapper.column_attrs.keys(), []
+        # `merge(load=False)` attaches a blank object, and then fills it with old values.
+        if not (state.expired_attributes or state.dict.keys() & columns):
+            _refuse(instance)
+        for relation in state.mapper.relationships:
+            history = get_history(
+                instance, relation.key, PassiveFlag.PASSIVE_NO_INITIALIZE | PassiveFlag.INCLUDE_PENDING_MUTATIONS
+            )
+            # Expiring it would lose a change that no new object records too.
+            if history.deleted or any(it is None or inspect(it).detached or not relation.back_populates for it in history.added):
+                _refuse(instance)
+            added += list(history.added) if relation.cascade.save_update else []
         self._referred_to.append(instance)
+        self._attempt.inputs.loaded[id(instance)] = instance
+        if relations := state.mapper.relationships.keys():
+            session.expire(instance, relations)
         with session.no_autoflush:
-            session.refresh(instance, inspect(instance).mapper.column_attrs.keys())
+            session.refresh(instance, columns)
+        session.add_all([it for it in added if it not in session])
 
     def loaded_as_persistent(self, _: Session, instance: Any) -> None:
         self._attempt.inputs.loaded[id(instance)] = instance

@@ -46,12 +46,3 @@ class Replay(io.RawIOBase):
         if self.keepers:
             self.kept.write(data)
         return data
-
-
-def extent(stream: Any) -> tuple[int, int]:
-    """Where a stream stands, and where it ends."""
-    position = stream.tell()
-    stream.seek(0, io.SEEK_END)
-    end = stream.tell()
-    stream.seek(position)
-    return position, end

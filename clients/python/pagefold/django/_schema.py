@@ -33,6 +33,7 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     def __enter__(self) -> Any:
         # Before the transaction, whose first statement tells Pagefold that it is a migration.
         self._untouched = self._tables()
+        self._older = set(self._untouched)
         # Under the middleware's lock, nobody could write while an index is built.
         with _locking.naming("concurrent" if _locking.is_implied() and os.environ.get("PAGEFOLD_WRITERS") != "one" else ""):
             super().__enter__()
@@ -65,7 +66,8 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
             if not exc_type:
                 self.deferred_sql = []
                 self._build_online(indexes)
-                if self._untouched.items() - self._tables().items():
+                tables = self._tables()
+                if self._untouched.items() - tables.items() or self._older - tables.keys():
                     self.connection.check_constraints()
         except BaseException as error:
             exc_type, exc_value, traceback = type(error), error, error.__traceback__

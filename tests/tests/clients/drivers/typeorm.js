@@ -17,6 +17,7 @@ const TAKE = "UPDATE rooms SET taken = 1 * taken + 1";
   // Another request's query and write come between the lost COMMIT and the ROLLBACK.
   db.subscribers.push({ beforeTransactionRollback: () => db.query("SELECT * FROM rooms").catch(() => db.query(TAKE)) });
   await assert.rejects(db.transaction(lose), { code: "SQLITE_BUSY" });
+  assert.strictEqual(rival.prepare("SELECT taken FROM rooms").pluck().get(), 2);
   await assert.rejects(db.transaction(() => Promise.reject(new Error("not valid"))));
   await db.transaction((manager) => manager.query("INSERT INTO bookings(guest) VALUES ('Ann')"));
 })();

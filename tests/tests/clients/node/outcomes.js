@@ -2,6 +2,7 @@
 
 const assert = require("node:assert/strict");
 const { once } = require("node:events");
+const http = require("node:http");
 const { Readable } = require("node:stream");
 const { text } = require("node:stream/consumers");
 const { test } = require("node:test");
@@ -164,4 +165,42 @@ test("a late ROLLBACK fails once a write has been saved, unless it is TypeORM's"
   await assert.rejects(source.transaction(async () => assert.fail("declined")));
   await source.transaction((it) => it.query("INSERT INTO log VALUES (3)"));
   assert.deepEqual(column("SELECT * FROM log"), [1, 2, 3]);
+});
+
+withKnex("a lost commit at the end of a callback's chain ends no process", async (knex) => {
+  tally.expectedLosses = 1;
+  await assert.rejects(knex.transaction((trx) => void sellThroughKnex(trx).then(trx.commit, trx.rollback)), pagefold.isBusy);
+  await nextTurn();
+});
+
+withKnex("a write in the background of a function is not thrown at", async (knex) => {
+  takeLedger();
+  await pagefold.transaction(knex, async () => (setImmediate(log, 1, ledger), nextTurn()));
+  await pagefold.transaction(db, () => queueMicrotask(() => log(2, ledger)));
+  assert.equal(takeLedger(), 2);
+});
+
+withKnex("a transaction may step out of itself to vacuum", async (knex) => {
+  await knex.transaction(async (trx) => {
+    for (const sql of ["COMMIT", "VACUUM", "BEGIN", "INSERT INTO log VALUES (1)"]) await trx.raw(sql);
+  });
+  assert.deepEqual(column("SELECT * FROM log"), [1]);
+});
+
+withKnex("a function that asks over a socket which was kept alive is repeated", async (knex) => {
+  tally.expectedLosses = 1;
+  const server = http.createServer((_, response) => response.end("7")).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const get = () => new Promise((done) => http.get(`http://127.0.0.1:${server.address().port}`, (it) => it.resume().on("end", done)));
+  await get().then(nextTurn);
+  await pagefold.transaction(knex, (trx) => get().then(() => sellThroughKnex(trx))).finally(() => server.close());
+  assertSoldOnce();
+});
+
+withKnex("a repeat that finds its web stream used up is busy", async (knex) => {
+  tally.expectedLosses = 1;
+  const { body } = new Response("ann");
+  const save = async (trx) => (await trx("log").insert({ line: await text(body) }), sellThroughKnex(trx));
+  await assert.rejects(pagefold.transaction(knex, save), pagefold.isBusy);
+  assert.deepEqual(column("SELECT * FROM log"), []);
 });

@@ -38,6 +38,13 @@ class Inputs(Case):
         self.assert_sold_once(calls=losses + 1, losses=losses)
         self.setUp()
 
+    def assert_not_repeated(self, work):
+        with self.assertRaises(Exception) as caught:
+            pagefold.django.transaction(work)
+        self.assertTrue(pagefold.is_busy(caught.exception))
+        self.assertEqual((self.calls, column("SELECT * FROM log")), (1, []))
+        self.setUp()
+
 
 class Streams(Inputs):
     def test_a_view_reads_its_body_again(self):
@@ -70,10 +77,12 @@ class Streams(Inputs):
             serve(lambda it: it.POST is None or concurrent(save)(it), data={"list": io.BytesIO(b"ann")})
             self.assert_logged(b"ann", losses=0)
 
-    def test_a_file_is_rewound_to_where_it_stood(self):
+    def test_a_file_is_read_under_the_lock_and_never_moved(self):
+        self.expected_losses = 0
         (file := io.StringIO("name\nann")).readline()
+        file.seek = lambda *_: self.fail("another thread may be using it")
         pagefold.django.transaction(lambda: self.log_and_sell(file.read()))
-        self.assert_logged("ann")
+        self.assert_logged("ann", losses=0)
 
     def test_what_can_be_read_only_once_is_read_under_the_lock(self):
         self.expected_losses = 0
@@ -94,18 +103,11 @@ class Streams(Inputs):
         pagefold.django.transaction(lambda: self.log_and_sell(output.write("ann")))
         self.assert_logged(3)
 
-    def test_what_is_taken_from_an_argument_is_put_back(self):
-        concurrent(lambda data: self.log_and_sell(data.pop("guest", "")))({"guest": "ann"})
-        self.assert_logged("ann")
-
-    def test_there_is_no_repeat_once_another_input_is_used_up(self):
-        guests, file = ["ann"], io.StringIO("ann")
-        for read in lambda: guests.pop() if guests else "", lambda: "" if file.closed else (file.read(), file.close())[0]:
-            with self.assertRaises(Exception) as caught:
-                pagefold.django.transaction(lambda read=read: self.log_and_sell(read()))
-            self.assertTrue(pagefold.is_busy(caught.exception))
-            self.assertEqual((self.calls, column("SELECT * FROM log")), (1, []))
-            self.setUp()
+    def test_there_is_no_repeat_once_an_input_is_used_up(self):
+        guests, order = ["ann"], {"guests": ["ann"]}
+        self.assert_not_repeated(lambda: self.log_and_sell(guests.pop() if guests else ""))
+        self.assert_not_repeated(lambda: self.log_and_sell(order["guests"].pop() if order["guests"] else ""))
+        self.assert_not_repeated(functools.partial(lambda it: self.log_and_sell(it.pop("guest", "")), {"guest": "ann"}))
 
     def test_a_cursor_that_the_lost_call_has_left_open_does_not_make_the_next_lose(self):
         db = pagefold.connect("shop")
@@ -120,10 +122,6 @@ class Django(Inputs):
         class Service:
             stock = None
 
-            @functools.cached_property
-            def n(self):
-                return Stock.objects.get().n
-
             def by_hand(self):
                 self.stock = self.stock or Stock.objects.get()
                 return self.stock.n
@@ -136,10 +134,7 @@ class Django(Inputs):
             (lambda: Sale(stock_id=1), lambda it: it.stock.n),
             (lambda: Stock.objects.defer("n").get(), lambda it: it.n),
             (lambda: Stock.objects.values_list("n", flat=True), sum),
-            (lambda: SimpleLazyObject(Stock.objects.get), lambda it: it.n),
-            (lambda: functools.cache(lambda: Stock.objects.get().n), lambda it: it()),
             (dict, lambda it: it.setdefault("stock", Stock.objects.get()).n),
-            (Service, lambda it: it.n),
             (Service, Service.by_hand),
             (lambda: hidden(Sale(stock_id=1)), lambda it: it.value.stock.n),
             (lambda: hidden(Stock.objects.defer("n").get()), lambda it: it.value.n),
@@ -150,16 +145,21 @@ class Django(Inputs):
                 concurrent(lambda older, read=read: self.log_and_sell(read(older)))(make())
                 self.assert_logged(50)
 
-    def test_a_change_to_an_older_object_is_made_once(self):
+    def test_a_cache_that_others_may_share_is_filled_under_the_lock(self):
+        self.expected_losses = 0
+        cached = functools.cache(lambda: Stock.objects.get().n)
+        service = type("Service", (), {"n": functools.cached_property(lambda _: Stock.objects.get().n)})()
+        lazy = SimpleLazyObject(Stock.objects.get)
+        for read in cached, lambda: service.n, lambda: lazy.n:
+            pagefold.django.transaction(lambda read=read: self.log_and_sell(read()))
+            self.assert_logged(100, losses=0)
+
+    def test_a_change_to_an_older_object_stays_and_stops_the_repeat(self):
         stock = Stock.objects.get()
         stock.orders = ({"ann": 1},)
-
-        def work():
-            stock.n -= stock.orders[0].pop("ann", 2)
-            self.log_and_sell(stock.n)
-
-        pagefold.django.transaction(work)
-        self.assert_logged(99)
+        self.assert_not_repeated(lambda: self.log_and_sell(setattr(stock, "n", stock.n - 1)))
+        self.assert_not_repeated(lambda: self.log_and_sell(stock.orders[0].pop("ann", 2)))
+        self.assertEqual((stock.n, stock.orders), (99, ({},)))
 
     def test_a_class_based_view_keeps_nothing_on_itself_or_its_request(self):
         case = self
@@ -231,11 +231,17 @@ class SQLAlchemy(Inputs):
         pagefold.connect("shop").executescript("UPDATE guests SET credits = 0")
         self.assertEqual(self.transaction(lambda it: (it.add(Visit(guest=guest)), it.get(Guest, 1).credits)[1]), 0)
 
+    def test_nor_from_its_relations(self):
+        guest = self.older_guest(orm.selectinload(Guest.visits))
+        pagefold.connect("shop").executescript("INSERT INTO visits(guest_id) VALUES (1)")
+        self.assertEqual(self.transaction(lambda it: (it.add(Visit(guest=guest)), len(it.get(Guest, 1).visits))[1]), 2)
+
     def test_nor_can_it_be_changed_or_deleted_that_way(self):
         for work in [
             lambda it, guest: (setattr(guest, "credits", 4), it.add(Visit(guest=guest))),
             lambda it, guest: (it.add(Visit(guest=guest)), setattr(guest, "credits", 4)),
             lambda it, guest: it.delete(guest),
+            lambda it, guest: it.merge(guest, load=False),
         ]:
             with self.assertRaisesRegex(InvalidRequestError, "make or load this Guest"):
                 self.transaction(functools.partial(work, guest=self.older_guest()))

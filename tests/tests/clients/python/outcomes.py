@@ -64,6 +64,30 @@ class Bare(Outcomes):
             self.assertRaises(sqlite3.OperationalError, pagefold.transaction, self.db, lambda it=goes_on: work(it))
             self.assertEqual(column("SELECT * FROM log"), [])
 
+    def test_nor_if_it_has_then_saved_its_second_half(self):
+        def work():
+            self.db.execute("INSERT INTO log VALUES (1)")
+            with suppress(sqlite3.IntegrityError):
+                self.db.execute(ENDS_TRANSACTION)
+            with self.db:
+                self.db.execute("INSERT INTO log VALUES (2)")
+
+        for self.db.isolation_level in "", None:
+            self.assertRaisesRegex(sqlite3.OperationalError, "only a part", pagefold.transaction, self.db, work)
+
+
+class Migration(Case):
+    def test_one_that_alters_a_table_and_drops_it_unseen_is_checked(self):
+        db = pagefold.connect("shop")
+        db.executescript("CREATE TABLE a(id INTEGER PRIMARY KEY); CREATE TABLE b(id INTEGER PRIMARY KEY REFERENCES a(id))")
+        db.executescript("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")
+        self.addCleanup(db.executescript, "DROP TABLE b; DROP TABLE a")
+        with self.assertRaises(IntegrityError), connection.schema_editor() as editor:
+            editor.execute('ALTER TABLE "a" ADD COLUMN "x" integer NULL')
+            editor.execute('CREATE INDEX "i" ON "b" ("id")')
+            connection.connection.execute("DROP TABLE a")
+        self.assertEqual(column("SELECT id FROM a"), [1])
+
 
 class Django(Outcomes):
     def test_a_hooks_transaction_cannot_lose(self):
