@@ -6,12 +6,10 @@
 
 **Cause.** Nothing of ours hears a look outside `run`.
 
-**Fix.** If a file is missing and its database has data, `run` reads the shell script that has started it. It refuses to go on if that tests for the file's name, or tests
-for a variable and passes the file as an argument.
+**Still open.** `programs/unseen_look_takes_database_for_new` shows it.
 
-**Test.** `a_shell_script_that_looks_before_it_calls_run_needs_a_note`.
+**A failed attempt.** `run` read the shell script that had started it, and refused to go on if that tested for a missing file whose database had data. An independent test
+found that it refused harmless scripts, such as one with `[ -f "$ENV_FILE" ]`, and missed `exec`, `bash -c` and `timeout`. It was taken out, with its test.
 
-**Cost.** Such a script needs `pagefold link` on a new machine, even if its variable is another file.
-
-This narrows the bug and does not close it. A look by `ls`, or by a launcher in another language, leaves `run` with the very command and folder of a user who means
-that `DELETE`. Only refusing every database with no note would catch it, and that would stop each ordinary program on a new machine. The script of the known issue now looks by `ls`.
+A look outside leaves `run` with the very command and folder of a user who means that `DELETE`. Only refusing every database with no note would catch it, and that would stop
+each ordinary program on a new machine.

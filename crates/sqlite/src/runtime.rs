@@ -2,15 +2,17 @@
 
 use std::sync::OnceLock;
 
-/// Whether requests use one connection at the same time, as in Node. Another's write may then come between a failure and its
-/// `ROLLBACK`, and TypeORM never commits again if that fails. Our package for Node tells the two apart.
+/// Whether its drivers stay in a transaction for good if their `ROLLBACK` fails, as Node's TypeORM and PHP's PDO do.
+/// Our package for Node tells TypeORM from the others.
 #[allow(unsafe_code)]
-pub fn shares_connections() -> bool {
-    static IS_NODE: OnceLock<bool> = OnceLock::new();
+pub fn needs_late_rollback() -> bool {
+    static ANSWER: OnceLock<bool> = OnceLock::new();
     // Not `get_or_init`, which a fork could leave waiting for ever.
-    IS_NODE.get().copied().unwrap_or_else(|| {
-        // SAFETY: the name is a C string, and the symbol is not used.
-        let is_node = unsafe { !libc::dlsym(libc::RTLD_DEFAULT, c"napi_create_function".as_ptr()).is_null() };
-        *IS_NODE.get_or_init(|| is_node)
+    ANSWER.get().copied().unwrap_or_else(|| {
+        let answer = [c"napi_create_function", c"zend_execute"].iter().any(|name| {
+            // SAFETY: the name is a C string, and the symbol is not used.
+            unsafe { !libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).is_null() }
+        });
+        *ANSWER.get_or_init(|| answer)
     })
 }

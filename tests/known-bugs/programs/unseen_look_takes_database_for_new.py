@@ -1,8 +1,7 @@
 #!/usr/bin/python3
 """A script that looks for a file before it calls `pagefold run` is told no on a new machine, and sets its database up again.
 
-The control looks under `run`. Cause: none of our code runs outside `run`, which knows only the plain
-tests of the shell script that calls it.
+The control looks under `run`. Cause: none of our code runs outside `run`, and a `*` gets no notes in advance.
 """
 
 from lib import TMP, call, connect, must, need, serve, under_run, verdict
@@ -13,7 +12,7 @@ RUN = under_run("*.db=t/*")
 
 def rows_left(tenant: str, outer: list[str], inner: list[str]) -> int:
     connect("t/" + tenant).execute("CREATE TABLE t AS SELECT 1")
-    script = """ls $0 || "$@" sqlite3 $0 'DELETE FROM t'"""
+    script = """test -e $0 || "$@" sqlite3 $0 'DELETE FROM t'"""
     must(call([*outer, "sh", "-c", script, tenant + ".db", *inner], cwd=TMP))
     return len(connect("t/" + tenant).execute("SELECT * FROM t").fetchall())
 

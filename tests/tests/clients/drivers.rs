@@ -99,6 +99,30 @@ fn a_backup_into_a_busy_database_ends_and_is_saved_if_it_says_so() {
 }
 
 #[test]
+fn pdo_begins_again_after_a_write_has_come_before_its_late_rollback() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE stock AS SELECT 3 AS n");
+    let program = r#"
+        [$db, $rival] = [new PDO("sqlite:shop.db"), new PDO("sqlite:shop.db")];
+        $db->beginTransaction();
+        $db->exec("UPDATE stock SET n = n * n");
+        $rival->exec("UPDATE stock SET n = 50");
+        try { $db->commit(); exit(1); } catch (PDOException) {}
+        for ($try = 0; $try < 3; $try++) try { $db->exec("UPDATE stock SET n = 7"); } catch (PDOException) {}
+        $db->rollBack();
+        $db->beginTransaction();
+        $db->exec("UPDATE stock SET n = n * n");
+        $db->commit();"#;
+    let mut php = pagefold.client(pagefold_tests::binary());
+    output(
+        php.args(["run", "--files", "shop.db=shop", "--", "php", "-r", program])
+            .env("PAGEFOLD_WRITERS", "many"),
+    );
+    assert_eq!(db.number("SELECT n FROM stock"), 49);
+}
+
+#[test]
 fn typeorm_goes_on_committing_after_its_lost_transaction_was_rolled_back_for_it() {
     let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
     let db = pagefold.open("hotel");

@@ -181,28 +181,6 @@ fn a_signal_that_the_program_handles_ends_that_wait_with_no_answer() {
 }
 
 #[test]
-fn a_shell_script_that_looks_before_it_calls_run_needs_a_note() {
-    let pagefold = Pagefold::serve();
-    set_up(&pagefold, &["t/ann"]);
-    let script = |files: &str, look: &str, file: &str, sql: &str| {
-        let text = format!("cd new\n{look} || \"$2\" run --files '{files}' -- sqlite3 $1 '{sql}'\nexit $?");
-        fs::create_dir_all(pagefold.path("new")).unwrap();
-        fs::write(pagefold.path("start"), text).unwrap();
-        let mut shell = pagefold.client("sh");
-        shell.args(["start", file]).arg(binary());
-        shell
-    };
-    for files in ["*.db=t/*", "ann.db=t/ann"] {
-        for look in ["test -e $1", "[ -s ./ann.db ]", "! [ ! -f \"$1\" ]"] {
-            assert!(complaint(&mut script(files, look, "ann.db", "DELETE FROM t")).contains("pagefold link"));
-        }
-    }
-    output(&mut script("*.db=t/*", "test -e $1", "bob.db", SET_UP));
-    output(&mut script("*.db=t/*", "test -e joann.db", "ann.db", "INSERT INTO t VALUES (2)"));
-    assert_eq!([rows(&pagefold, "t/ann"), rows(&pagefold, "t/bob")], [2, 1]);
-}
-
-#[test]
 fn a_program_that_asks_before_it_has_its_settings_is_refused_the_database() {
     let pagefold = Pagefold::serve();
     set_up(&pagefold, &["t/ann"]);

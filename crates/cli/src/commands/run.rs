@@ -1,5 +1,3 @@
-mod launcher;
-
 use std::env;
 use std::ffi::OsString;
 use std::fs::File;
@@ -57,7 +55,6 @@ pub fn run(Args { files, never_asks, command }: Args) -> anyhow::Result<()> {
     let outer = env::var(HOME_FOR).or_else(|_| env::var("PAGEFOLD_FILES"));
     let inherited = env::var_os(Files::HOME).filter(|_| outer.is_ok_and(|it| it == files));
     let link = if inherited.is_some() { Files::link_from_env() } else { link_to_working_directory() };
-    let is_launcher_heard = never_asks || inherited.is_some();
     let found = inherited.map_or_else(env::current_dir, |home| Ok(home.into()));
     let home = found.as_deref().unwrap_or(Path::new("/")).to_owned();
     let patterns = Files::new(&files, &home, link.as_deref()).map_err(anyhow::Error::msg)?;
@@ -71,9 +68,6 @@ pub fn run(Args { files, never_asks, command }: Args) -> anyhow::Result<()> {
     let mut preload = preload_library()?.into_os_string();
     if let Some(others) = env::var_os("LD_PRELOAD") {
         preload.extend([":".as_ref(), &*others]);
-    }
-    if !is_launcher_heard {
-        refuse_unheard_look(&patterns, &command).with_context(cannot_run)?;
     }
     patterns
         .named()
@@ -93,26 +87,6 @@ pub fn run(Args { files, never_asks, command }: Args) -> anyhow::Result<()> {
         .env("LD_PRELOAD", preload)
         .exec();
     Err(anyhow!(error).context(cannot_run()))
-}
-
-/// Refuses to go on from a script that may have found a file missing whose database has data.
-fn refuse_unheard_look(patterns: &Files, command: &[OsString]) -> anyhow::Result<()> {
-    for file in patterns.named().chain(command.iter().skip(1).map(PathBuf::from)) {
-        let Place::Pagefold(name) = patterns.place(&file) else { continue };
-        if note::is_missing(&file) && launcher::may_have_looked(&file, command) {
-            let has_data = match Asker::from_env().and_then(|asker| asker.existence(&name)) {
-                Err(error) if Asker::is_outage(&error) => return Err(error.into()),
-                answer => answer.is_ok_and(|it| it == Existence::HasData),
-            };
-            ensure!(
-                !has_data,
-                "{name} has data, but {} is missing, and the script that has started `pagefold run` may have taken it for \
-                 new. Put the whole script under `pagefold run`, or run `pagefold link` with the same patterns before it",
-                file.display()
-            );
-        }
-    }
-    Ok(())
 }
 
 /// See [`Files::DOUBTS`]. Nothing is made there unless a process has a doubt. Without a place, every database needs its note.

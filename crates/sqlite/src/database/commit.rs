@@ -290,7 +290,7 @@ impl Database {
         }
         result.map_err(|error| self.commit_failed(error))?;
         self.machine.note_saved(&header);
-        if !crate::runtime::shares_connections() {
+        if !crate::runtime::needs_late_rollback() {
             self.machine.forgo_rollback();
         }
         self.look_for_obstacle();
