@@ -6,8 +6,9 @@
 
 **Cause.** Any commit on the connection passed for the function's.
 
-**Fix.** It compares the commits with the transactions that have ended, and raises an error if they differ.
+**Fix.** The extension says whether the function's own transaction was saved. A first attempt compared counts of commits and transactions, which could not tell which of two had failed:
+`bookings::sqlite3` caught that.
 
 **Test.** `in_python_a_caller_is_told_what_was_saved`.
 
-**Cost.** A function that commits by itself and then reads gets that error too. The second half stays saved, since a bare connection's statements don't pass through the package.
+**Cost.** The second half stays saved, since a bare connection's statements don't pass through the package.

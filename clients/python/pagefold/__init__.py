@@ -37,7 +37,7 @@ _T = TypeVar("_T")
 
 _PARAMETERS = ("at", "version", "staleness", "writers", "url", "token", "mode")
 _NUMBER = "PRAGMA pagefold_transaction"
-_PARTLY_SAVED = "the function has gone on after its transaction ended, and perhaps only a part of its work is saved"
+_PARTLY_SAVED = "the function has gone on after its transaction ended unsaved, so only a part of its work is saved"
 
 load()
 
@@ -72,20 +72,18 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
         attempt.is_bare = True
         with attempt.beginning():
             db.execute(attempt.begin_statement(db))
-        number, commits, changes = _locking.ask(db, _NUMBER), _commits(db) or 0, db.total_changes
+        number, commits, changes = _locking.ask(db, f"{_NUMBER} = watch"), _commits(db), db.total_changes
         try:
             try:
                 result = attempt.call(work)
             finally:
-                last = _locking.ask(db, _NUMBER)
-                # As by `with db:`. The work is whole only if each transaction that has ended has saved.
-                if saved := (_commits(db) or commits) - commits:
+                # As by `with db:`.
+                if _commits(db) not in (commits, None):
                     attempt.note_effect()
-                    ended = int(last or 0) - int(number or 0) + (not db.in_transaction)
-                    if saved != ended:
+                    if _locking.ask(db, f"{_NUMBER} = unsaved") != "false":
                         raise sqlite3.OperationalError(_PARTLY_SAVED)
                     attempt.has_committed = True
-            has_ended = number and not (db.in_transaction and last in (number, None))
+            has_ended = number and not (db.in_transaction and _locking.ask(db, _NUMBER) in (number, None))
             if has_ended and not attempt.has_committed and db.total_changes != changes:
                 raise sqlite3.OperationalError(_attempt.ROLLED_BACK)
             if db.in_transaction or not number:

@@ -290,6 +290,7 @@ impl Database {
         }
         result.map_err(|error| self.commit_failed(error))?;
         self.machine.note_saved(&header);
+        self.unsaved_transaction.take_if(|it| *it == self.transaction);
         if !crate::runtime::needs_late_rollback() {
             self.machine.forgo_rollback();
         }

@@ -110,6 +110,8 @@ pub struct Database {
     beginnings: Beginnings,
     /// Rises with each transaction that is heard to begin.
     pub transaction: u64,
+    /// The one that a package is watching, until it is saved.
+    pub unsaved_transaction: Option<u64>,
     backoff: Backoff,
     /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.
     unanswered: Option<(usize, u32)>,
@@ -122,6 +124,7 @@ impl Database {
             named: Named::Nothing,
             beginnings: Beginnings::default(),
             transaction: 0,
+            unsaved_transaction: None,
             connection,
             host: None,
             waiter: Waiter::default(),
