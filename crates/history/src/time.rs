@@ -160,6 +160,11 @@ impl Timeline {
 }
 
 impl History {
+    /// See [`TrustedClock::date`].
+    pub fn date(&self) -> Timestamp {
+        self.archive.trusted_clock().date()
+    }
+
     /// The time for the commit that will be `version`. It must then be appended, or the history closed.
     pub fn stamp(&self, version: Version) -> Timestamp {
         let (clock, trusted_clock) = (&*self.archive.options.clock, self.archive.trusted_clock());

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use pagefold_access::tls::Identity;
 use pagefold_access::{Access, Grant, Keyring, Quota, Scope};
-use pagefold_format::Label;
-use pagefold_history::{Clock, SystemClock};
+use pagefold_format::{Label, Timestamp};
+use pagefold_history::Archive;
 use pagefold_protocol::{Name, Refusal, Token};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -39,6 +39,8 @@ pub struct Security {
 /// What a connection may do. A signature is checked once, and again whenever the keyring changes; the
 /// clock and the scope are checked for every request.
 pub struct Authorization {
+    /// For its trusted clock. This machine's own date may have been overruled.
+    archive: Arc<Archive>,
     keyring: Option<watch::Receiver<Keyring>>,
     token: Option<Token>,
     grant: Result<Arc<Grant>, Refusal>,
@@ -62,7 +64,7 @@ pub struct Requester {
 }
 
 impl Authorization {
-    pub fn new(security: &Security, tenants: &Tenants) -> Self {
+    pub fn new(security: &Security, tenants: &Tenants, archive: Arc<Archive>) -> Self {
         let everything = || Grant {
             databases: Scope("*".into()),
             access: Access::Admin,
@@ -75,6 +77,7 @@ impl Authorization {
             None => Ok(Arc::new(everything())),
         };
         let mut authorization = Self {
+            archive,
             keyring: security.keyring.clone(),
             token: None,
             grant,
@@ -108,7 +111,8 @@ impl Authorization {
             if keyring.has_changed().unwrap_or(false) {
                 self.verify();
             }
-            if self.grant.as_ref().is_ok_and(|grant| time_left(grant).is_zero()) {
+            let now = self.archive.trusted_clock().date();
+            if self.grant.as_ref().is_ok_and(|grant| time_left(grant, now).is_zero()) {
                 let denial = denied("the token has expired; ask for a new one");
                 self.expired = std::mem::replace(&mut self.grant, Err(denial)).ok();
             }
@@ -125,20 +129,22 @@ impl Authorization {
 
     /// The grant that has just expired, as of the last call of [`Authorization::grant`].
     pub fn grant_in_overtime(&self) -> Option<&Arc<Grant>> {
-        self.expired.as_ref().filter(|grant| has_overtime_left(grant))
+        self.expired.as_ref().filter(|grant| has_overtime_left(grant, self.archive.trusted_clock().date()))
     }
 
     /// Returns once the present grant has expired or been revoked, whether or not the client says anything. One that has
     /// expired lasts into its overtime for as long as `has_reservation`.
     pub fn end_of_grant<F: Fn() -> bool>(&self, has_reservation: F) -> impl Future<Output = ()> + use<F> {
         let (keyring, token, grant) = (self.keyring.clone(), self.token.clone(), self.grant.clone());
+        let archive = self.archive.clone();
         async move {
             let (Some(mut keyring), Some(token)) = (keyring, token) else { return pending().await };
             let Ok(grant) = grant else { return };
             loop {
-                let left = match time_left(&grant) {
+                let now = archive.trusted_clock().date();
+                let left = match time_left(&grant, now) {
                     left if !left.is_zero() => left.min(LOOK_AT_CLOCK_EVERY),
-                    _ if has_overtime_left(&grant) && has_reservation() => LOOK_AT_HOLDERS_EVERY,
+                    _ if has_overtime_left(&grant, now) && has_reservation() => LOOK_AT_HOLDERS_EVERY,
                     _ => return,
                 };
                 match timeout(left, keyring.changed()).await {
@@ -194,19 +200,19 @@ pub fn allow(grant: &Grant, name: &Name, needed: Access) -> Result<(), Refusal> 
 }
 
 /// Fails if `grant` would not last until a reservation's holder has committed.
-pub fn allow_reservation(grant: &Grant) -> Result<(), Refusal> {
-    if time_left(grant) < LEAST_FOR_A_RESERVATION {
+pub fn allow_reservation(grant: &Grant, now: Timestamp) -> Result<(), Refusal> {
+    if time_left(grant, now) < LEAST_FOR_A_RESERVATION {
         return Err(denied("the token is about to expire; ask for a new one"));
     }
     Ok(())
 }
 
-fn has_overtime_left(grant: &Grant) -> bool {
-    Duration::from_micros(SystemClock.wall().0) < Duration::from_secs(grant.expires).saturating_add(OVERTIME)
+fn has_overtime_left(grant: &Grant, now: Timestamp) -> bool {
+    Duration::from_micros(now.0) < Duration::from_secs(grant.expires).saturating_add(OVERTIME)
 }
 
-fn time_left(grant: &Grant) -> Duration {
-    Duration::from_secs(grant.expires).saturating_sub(Duration::from_micros(SystemClock.wall().0))
+fn time_left(grant: &Grant, now: Timestamp) -> Duration {
+    Duration::from_secs(grant.expires).saturating_sub(Duration::from_micros(now.0))
 }
 
 pub fn subject_of(grant: &Grant) -> Option<Label> {

@@ -120,7 +120,12 @@ impl Node {
         group.records.catch_up().await?;
         self.region.tell(group).await?;
         self.seeder.seed_if_due(id).await?;
-        let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
+        let listing = Listing {
+            name: name.clone(),
+            id,
+            group: group.number,
+            created: self.archive.trusted_clock().date(),
+        };
         let ownership = OwnershipRecord { listing, state: OwnershipState::Unnamed };
         if !OwnershipRecord::key(group, id).swap(None, Some(&ownership)).await? {
             return Err(Refusal::Later("two databases drew the same id".into()));
@@ -162,8 +167,10 @@ impl Node {
         let group = self.groups.of(listing.id).await?;
         self.archive.destroy(listing.id, Some(label(listing))).await.map_err(crate::refusal::of)?;
         self.catalog.free_name_of(&listing.name, listing.id).await?;
-        let ownership =
-            OwnershipRecord { listing: listing.clone(), state: OwnershipState::Dropped(self.clock.wall()) };
+        let ownership = OwnershipRecord {
+            listing: listing.clone(),
+            state: OwnershipState::Dropped(self.archive.trusted_clock().date()),
+        };
         OwnershipRecord::key(&group, listing.id).set(Some(&ownership)).await
     }
 }

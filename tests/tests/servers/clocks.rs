@@ -1,13 +1,15 @@
 //! Servers whose clocks disagree.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::executor::block_on;
 use pagefold_history::{Clock, SystemClock, Watermark};
-use pagefold_tests::{Sql, binary, connect, output};
+use pagefold_tests::{Ports, Sql, WrongClock, binary, connect, output};
 
+use crate::own_etcd::small_etcd;
 use crate::rack::Rack;
 use crate::{eventually, uri};
 
@@ -58,4 +60,66 @@ fn two_machines_overrule_a_third_whose_date_steps_just_after_its_start() {
     db.run("INSERT INTO t VALUES (1)");
     let time: jiff::Timestamp = db.text("PRAGMA pagefold_time").parse().unwrap();
     assert!(time.as_second() <= jiff::Timestamp::now().as_second() + 60, "the commit is dated {time}");
+}
+
+/// A server that ends with the test.
+struct Machine(Child);
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+/// Runs a test with the clock of the last of three machines, and a way to run commands through it with a token for an hour.
+/// That was issued so many seconds ago.
+fn on_third_machine(test: impl FnOnce(&WrongClock, &dyn Fn(i64, &[&str]) -> Command)) {
+    let (etcd, folder, ports) = (small_etcd(), tempfile::tempdir().unwrap(), Ports::claim());
+    let (clock, issuer) = (WrongClock::right(), WrongClock::right());
+    let keys = output(Command::new(binary()).args(["token", "keygen", "key"]).current_dir(&folder));
+    std::fs::write(folder.path().join("keys"), keys).unwrap();
+    let _machines = [(1, binary()), (2, binary()), (3, clock.program())].map(|(number, program)| {
+        let words = format!(
+            "serve --data {number} --listen 127.0.0.{number}:{} --etcd {} --token-keys keys --packs",
+            ports.first, etcd.url
+        );
+        let mut serve = Command::new(program);
+        serve.args(words.split(' ')).arg(folder.path().join("packs")).current_dir(&folder);
+        let mut machine = Machine(serve.stdout(Stdio::piped()).spawn().unwrap());
+        BufReader::new(machine.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        machine
+    });
+    test(&clock, &|age, arguments| {
+        issuer.set_ahead_by(-age);
+        let words = "token --key key --database * --access admin --expires 1h".split(' ');
+        let token = output(Command::new(issuer.program()).args(words).current_dir(&folder));
+        let mut command = Command::new(binary());
+        command.env("PAGEFOLD_URL", format!("pagefold://127.0.0.3:{}", ports.first));
+        command.env("PAGEFOLD_TOKEN", token.trim()).args(arguments);
+        command
+    });
+}
+
+#[test]
+fn an_overruled_date_does_not_decide_whether_a_token_has_expired() {
+    on_third_machine(|clock, command| {
+        for seconds in [-86_400, 86_400] {
+            clock.set_ahead_by(seconds);
+            let errors = String::from_utf8(command(7200, &["list"]).output().unwrap().stderr).unwrap();
+            assert!(errors.contains("the token has expired"), "{seconds}: {errors}");
+            output(&mut command(0, &["list"]));
+        }
+    });
+}
+
+#[test]
+fn a_query_by_time_has_a_database_that_was_created_under_an_overruled_date() {
+    on_third_machine(|clock, command| {
+        clock.set_ahead_by(1800);
+        output(&mut command(0, &["create", "t/one"]));
+        clock.set_ahead_by(0);
+        let later = jiff::Timestamp::now().to_string();
+        let rows = output(&mut command(0, &["query", "t/*", "SELECT 4711", "--at", &later]));
+        assert!(rows.contains("4711"), "{rows}");
+    });
 }

@@ -69,8 +69,10 @@ impl ClientSession {
         admission_queue: Arc<AdmissionQueue>,
         security: &Security,
     ) -> Self {
-        let (id, authorization) =
-            (PeerId(node.client_sessions.fetch_add(1, Relaxed)), Authorization::new(security, &node.tenants));
+        let (id, authorization) = (
+            PeerId(node.client_sessions.fetch_add(1, Relaxed)),
+            Authorization::new(security, &node.tenants, node.archive.clone()),
+        );
         Self {
             id,
             process: None,

@@ -181,7 +181,11 @@ impl Decider<'_> {
     /// Notes who has been granted a reservation. Fails if its token would not last for that.
     fn admit_holder(&mut self, holder: &Waiter) -> Result<(), Refusal> {
         self.state.holders.note(holder.caller, Holder::asking(&holder.reply));
-        holder.reply.grant.as_deref().map_or(Ok(()), allow_reservation)
+        holder
+            .reply
+            .grant
+            .as_deref()
+            .map_or(Ok(()), |grant| allow_reservation(grant, self.owner.history.date()))
     }
 
     /// Ends a reservation that has only just been granted.
