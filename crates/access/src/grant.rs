@@ -41,9 +41,17 @@ impl FromStr for Access {
 pub struct Scope(pub String);
 
 impl Scope {
-    /// Whether the database of this name is in scope.
+    /// How the name ends of a fork in which deleted rows are cleared. Before it stand its parent's name, or as much as fits, and a tag.
+    pub const CLEARING: &str = ".pagefold-clearing";
+    /// The length of that tag.
+    pub const CLEARING_TAG: usize = 17;
+
+    /// Whether the database of this name is in scope. A fork that is being cleared is so only together with its parent.
     pub fn covers(&self, name: &str) -> bool {
-        self.0.strip_suffix('*').map_or(name == self.0, |prefix| name.starts_with(prefix))
+        let has =
+            |name: &str| self.0.strip_suffix('*').map_or(name == self.0, |prefix| name.starts_with(prefix));
+        let tagged = name.strip_suffix(Self::CLEARING);
+        has(name) && tagged.and_then(|it| it.get(..it.len().checked_sub(Self::CLEARING_TAG)?)).is_none_or(has)
     }
 
     /// What every name in scope starts with.

@@ -9,7 +9,7 @@ use pagefold_client::{Admin, Error, Listing, Name};
 /// How the name ends of a fork on which a migration is rehearsed. It is no tenant, so a wildcard does not stand for this.
 pub const REHEARSAL: &str = ".pagefold-rehearsal";
 /// The same for one in which `fork` clears what was deleted.
-pub const CLEARING: &str = ".pagefold-clearing";
+pub const CLEARING: &str = pagefold_access::Scope::CLEARING;
 
 /// A name in which `*` stands for any text. `?` and `[0-9]` work too, as in SQLite's GLOB.
 #[derive(Clone)]

@@ -72,11 +72,22 @@ pub fn blame(
     inspector.pin_snapshot(oldest);
     let gaps = inspector.gaps()?;
     let mut reader = Reader::open(inspector, newest)?;
+    let mut unsearched = None;
     let mut walk = |is_text, limit| {
         let (name, states, other_reading) = (table, Vec::new(), OtherReading::None);
-        let mut walk =
-            Walk { reader: &mut reader, name, key: key.to_vec(), is_text, other_reading, limit, states };
+        let mut walk = Walk {
+            reader: &mut reader,
+            name,
+            key: key.to_vec(),
+            is_text,
+            other_reading,
+            limit,
+            states,
+            is_rekeyed: false,
+            unsearched: None,
+        };
         walk.run(oldest..=newest, &gaps)?;
+        unsearched = unsearched.take().or(walk.unsearched);
         walk.states.pop_if(|(since, row)| row.is_none() && *since == oldest);
         Ok::<_, Error>((walk.states, walk.other_reading))
     };
@@ -86,6 +97,12 @@ pub fn blame(
         states = walk(true, limit)?.0;
     } else if other_reading == OtherReading::Likely {
         has_text_twin = !walk(true, 0)?.0.is_empty();
+    }
+    if let Some((version, names)) = unsearched.filter(|_| states.is_empty()) {
+        return Err(Error::Unanswerable(format!(
+            "{table} has no row with the key {} after version {version}; until then its key was ({names}), so give one of those, up to that version",
+            key.join(", ")
+        )));
     }
     if states.is_empty() {
         let (key, versions) = (key.join(", "), format!("any version from {oldest} to {newest}"));
@@ -121,6 +138,9 @@ struct Walk<'a> {
     name: &'a str,
     /// By the key that the table had in the versions that are being read.
     key: Vec<String>,
+    is_rekeyed: bool,
+    /// The newest version in which the table had another key that leads to no row, and that key's columns.
+    unsearched: Option<(Version, String)>,
     /// Whether to take all of the key as text, just as it was typed.
     is_text: bool,
     other_reading: OtherReading,
@@ -146,6 +166,9 @@ impl Walk<'_> {
                     if keyed.as_ref().map_or(Ok(true), |later| self.rekey(later, &table, newest))? {
                         self.follow(keyed.insert(table).clone(), oldest..=newest)?;
                     } else {
+                        if !self.is_text {
+                            self.unsearched.get_or_insert_with(|| (newest, table.key_names().join(", ")));
+                        }
                         self.note(oldest, None);
                     }
                 }
@@ -172,19 +195,21 @@ impl Walk<'_> {
         if self.rowid(later).is_some() {
             return Ok(self.rowid(table).is_some());
         }
+        self.is_rekeyed = true;
         if later.is_keyless() {
             if table.storage != Storage::WithoutRowid && self.key[0].parse::<i64>().is_ok() {
                 (self.key, self.is_text) = (vec![format!("rowid={}", self.key[0])], false);
             }
             return Ok(table.storage == Storage::Rowid || self.rowid(table).is_some());
         }
-        // A column is the one of its name, or else the one in its place, if that has been renamed.
-        let earlier = |at: usize| {
-            let is_renamed = table.columns.get(at).is_some_and(|old| later.index_of(&old.name).is_none());
-            table.index_of(&later.columns[at].name).or(is_renamed.then_some(at))
+        // A column is the one of its name, or else the one that had its place in the key, if that name is gone.
+        let earlier = |part: usize| {
+            let old =
+                table.key.get(part).filter(|_| table.key.len() == later.key.len()).map(|key| key.column);
+            let renamed = old.filter(|at| later.index_of(&table.columns[*at].name).is_none());
+            table.index_of(&later.columns[later.key[part].column].name).or(renamed)
         };
-        let Some(columns) = later.key.iter().map(|key| earlier(key.column)).collect::<Option<Vec<_>>>()
-        else {
+        let Some(columns) = (0..later.key.len()).map(earlier).collect::<Option<Vec<_>>>() else {
             let is_gone = table.key_names().iter().all(|name| later.index_of(name).is_none());
             return Ok(is_gone && later.storage == Storage::Rowid && table.storage == Storage::Rowid);
         };
@@ -230,8 +255,11 @@ impl Walk<'_> {
                 sort.compare_encoded(&row.values[*at].as_value(), &value.as_value(), Encoding::Utf8).is_eq()
             };
             if sought.iter().all(has) && found.replace(row).is_some() {
+                if self.states.len() >= self.limit {
+                    return Ok(None);
+                }
                 return Err(Error::Unanswerable(format!(
-                    "several rows had that key at version {version}, when the key of {} was ({}); give one of those, up to that version",
+                    "several rows had that key at version {version}, when the key of {} was ({}); give one of those, up to that version, or a limit for the later changes",
                     table.name,
                     table.key_names().join(", ")
                 )));
@@ -351,7 +379,8 @@ impl Walk<'_> {
         let (mut key, encoding) = (Vec::new(), self.reader.encoding());
         if let Some(rowid) = rowid {
             key.push((Datum::Integer(rowid), Column::default()));
-            if names.len() == 1 {
+            // Only a key as it was typed has another reading, and not one that stands for it in earlier versions.
+            if names.len() == 1 && !self.is_rekeyed {
                 self.other_reading = OtherReading::Likely;
             }
         }

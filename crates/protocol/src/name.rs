@@ -34,6 +34,9 @@ pub struct Name(String);
 pub struct BadName(String);
 
 impl Name {
+    /// The most bytes that a name has.
+    pub const MAX_LENGTH: usize = MAX_LENGTH;
+
     /// The name as text.
     pub fn as_str(&self) -> &str {
         &self.0

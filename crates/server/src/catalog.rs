@@ -260,9 +260,16 @@ impl Catalog {
 
     /// Fails if a scope would have no room for a database even after a drop of one.
     pub async fn check_room_to_replace(&self, requester: &Requester) -> Result<(), Refusal> {
+        self.check_room(requester, 1).await
+    }
+
+    /// Fails if a scope would have no room for a database after so many drops.
+    pub async fn check_room(&self, requester: &Requester, drops: u64) -> Result<(), Refusal> {
         let scope = &requester.grant.databases;
         match requester.limits.databases {
-            Some(limit) if self.count(scope, limit.saturating_add(1)).await? > limit => {
+            Some(limit)
+                if self.count(scope, limit.saturating_add(drops)).await? >= limit.saturating_add(drops) =>
+            {
                 Err(too_many(scope, limit))
             }
             _ => Ok(()),
@@ -296,6 +303,21 @@ impl Catalog {
             from.following_within(&key(&first, scope.prefix()), MAX_ENTRIES - 1).await?
         };
         Ok(at_prefix.into_iter().chain(rest).collect())
+    }
+
+    /// The same without the forks that are being cleared for a parent outside the scope. Later names take their places.
+    pub async fn list_covered(&self, scope: &Scope, after: Option<&Name>) -> Result<Vec<Listing>, Refusal> {
+        let (mut page, mut covered) = (self.list(scope, after).await?, Vec::new());
+        let wanted = page.len();
+        while let Some(last) = page.last().map(|it| it.name.clone()) {
+            covered.extend(page.into_iter().filter(|it| scope.covers(it.name.as_str())));
+            if covered.len() >= wanted {
+                break;
+            }
+            page = self.list(scope, Some(&last)).await?;
+        }
+        covered.truncate(wanted);
+        Ok(covered)
     }
 
     pub async fn name_of(&self, database: DatabaseId) -> Result<Name, Refusal> {

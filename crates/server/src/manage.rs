@@ -70,7 +70,7 @@ impl Node {
                 }
             }
             Cluster::List { after } => {
-                admin::Answer::Listed(self.catalog.list(&grant.databases, after.as_ref()).await?)
+                admin::Answer::Listed(self.catalog.list_covered(&grant.databases, after.as_ref()).await?)
             }
             Cluster::Status | Cluster::Describe | Cluster::Activity | Cluster::Placement
                 if !grant.databases.is_everything() =>
@@ -108,6 +108,7 @@ impl Node {
             Cluster::AnnounceCopy(name) => {
                 allow(grant, &name, Access::Write)?;
                 self.region.admit_name().await?;
+                self.catalog.check_room(requester, 0).await?;
                 self.actions.announce(grant, &name, Action::COPY, "of a template or a file".into()).await?;
                 admin::Answer::Described("has logged it".into())
             }

@@ -52,3 +52,37 @@ fn the_smallest_pages_can_have_reserved_bytes() {
     assert_eq!(json(&pagefold, "diff shop --from 1")["rows"][0]["after"]["x"], "x".repeat(900));
     assert_eq!(each(&json(&pagefold, "blame shop t 1"), "version"), [2]);
 }
+
+#[test]
+fn a_renamed_key_is_not_the_dropped_column_that_had_its_place() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run(
+        "CREATE TABLE t(old INT, id INTEGER PRIMARY KEY, v); INSERT INTO t VALUES (2, 1, 'ada'), (1, 2, 'bob');
+         BEGIN; ALTER TABLE t DROP old; ALTER TABLE t RENAME id TO user; COMMIT",
+    );
+    assert_eq!(json(&pagefold, "blame shop t 1")[1]["row"]["v"], "ada");
+}
+
+#[test]
+fn no_row_is_guessed_where_the_new_key_had_two_or_none() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, k TEXT, v); INSERT INTO t VALUES (1, 'a', 1), (2, 'a', 2), (3, 'b', 3);
+         DELETE FROM t WHERE id = 3; BEGIN; CREATE TABLE n(id INT, k TEXT PRIMARY KEY, v);
+         INSERT INTO n SELECT * FROM t WHERE id > 1; DROP TABLE t; ALTER TABLE n RENAME TO t; COMMIT; UPDATE t SET v = 9",
+    );
+    let rows = &json(&pagefold, "diff shop --from 3 --to 4")["rows"];
+    assert_eq!(json!([rows[0]["before"]["id"], rows[0]["after"], rows[1]]), json!([1, null, null]));
+    assert_eq!(each(&json(&pagefold, "blame shop t a --limit 1"), "version"), [5]);
+    let denial =
+        pagefold.client(pagefold_tests::binary()).args(["blame", "shop", "t", "b"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&denial.stderr).contains("after version 3; until then its key was (id)"));
+}
+
+#[test]
+fn a_rowid_has_no_twin_as_text() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(a); INSERT INTO t VALUES (5); CREATE TABLE other(a)");
+    let done = pagefold.client(pagefold_tests::binary()).args(["blame", "shop", "t", "1"]).output().unwrap();
+    assert!(done.status.success() && !String::from_utf8_lossy(&done.stderr).contains("also has a row"));
+}

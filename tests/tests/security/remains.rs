@@ -117,3 +117,41 @@ fn a_cleared_fork_keeps_its_past_for_whoever_covers_the_parent() {
     assert!(!has_secret(&server, &guest, "theirs/shop.guest"));
     server.command(&guest, "export theirs/shop.guest --version 4 other").unwrap_err();
 }
+
+#[test]
+fn a_fork_that_is_being_cleared_is_in_no_scope_without_its_parent() {
+    const BETWEEN: &str = "theirs/shop.0123456789abcdef.pagefold-clearing";
+    let server = Guarded::start();
+    let (owner, guest) =
+        (server.keys.token("theirs/*", "admin"), server.keys.token("theirs/shop.*", "admin"));
+    server.command(&owner, &format!("fork theirs/shop {BETWEEN} --same-tenant")).unwrap();
+    server.command(&guest, &format!("export {BETWEEN} file")).unwrap_err();
+    server.command(&guest, &format!("fork {BETWEEN} theirs/shop.mine --same-tenant")).unwrap_err();
+    assert!(!server.command(&guest, "list").unwrap().contains(BETWEEN));
+    assert!(server.command(&owner, "list").unwrap().contains(BETWEEN));
+}
+
+#[test]
+fn a_database_with_the_longest_name_is_cleared_too() {
+    let server = Guarded::start();
+    let (owner, name) = (server.keys.token("theirs/*", "admin"), format!("{:x<200}", "theirs/"));
+    server.open(&name, &owner).unwrap().run(
+        "PRAGMA secure_delete = OFF; CREATE TABLE t(a); INSERT INTO t VALUES (1), ('a long-lost secret'); DELETE FROM t WHERE rowid = 2",
+    );
+    server.command(&owner, &format!("fork {name} theirs/new")).unwrap();
+    assert!(!has_secret(&server, &owner, "theirs/new"));
+}
+
+#[test]
+fn a_refused_copy_leaves_no_mark_on_a_later_database_of_its_name() {
+    let server = Guarded::start();
+    let (operator, limited) = (
+        server.keys.token("*", "admin"),
+        server.keys.sign("first", &["--database", "*", "--access", "admin", "--no-create"]),
+    );
+    server.command(&limited, COPY).unwrap_err();
+    server.command(&operator, "create ours/new").unwrap();
+    fs::create_dir(server.pagefold.path("steps")).unwrap();
+    fs::write(server.pagefold.path("steps/1_a.sql"), "CREATE TABLE t(a)").unwrap();
+    assert!(server.command(&operator, "migrate ours/new steps").unwrap().contains("applied"));
+}

@@ -253,6 +253,8 @@ fn a_step_can_attach_and_detach_a_file_which_a_rehearsal_leaves_alone() {
     fleet.run(MIGRATE);
     assert_eq!(archive.text("SELECT group_concat(price) FROM old"), "7");
     fleet.write("11_more.sql", "ATTACH './archive.db' AS x; DETACH x; DROP TABLE old");
+    fleet.assert_refused(MIGRATE, "no such table: old");
+    fleet.write("11_more.sql", "ATTACH './archive.db' AS x; SELECT price FROM old; DETACH x; DROP TABLE old");
     fleet.assert_refused(MIGRATE, "has detached");
     fleet.write("11_more.sql", "ATTACH 'tenants/' || 'new' AS x");
     fleet.assert_refused(MIGRATE, "ATTACH needs a path");
@@ -289,4 +291,70 @@ fn a_tenant_whose_copy_is_unfinished_is_left_for_its_next_try() {
         fleet.run(command);
     }
     assert_eq!(fleet.prices(), [8, 8, 7]);
+}
+
+#[test]
+fn ordinary_names_and_comments_are_applied_in_order() {
+    let fleet = Fleet::serve();
+    for (number, (first, second, comment)) in [
+        ("v1.1_cents.sql", "v1.2fix.sql", "Backward compatibility"),
+        ("1_01_a.sql", "1_02add.sql", "Round down"),
+        ("2027-01-04-users.sql", "2027-01-05rooms.sql", "Undo history"),
+        ("20270104_900_b.sql", "20270104_1000_c.sql", "'up' or 'down'"),
+        ("2027Q1_a.sql", "2027Q2_b.sql", "Down payments of each order"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let db = fleet.open(&format!("tenants/{number}"));
+        db.run("CREATE TABLE prices(price); INSERT INTO prices VALUES (7)");
+        fleet.write(first, CENTS);
+        fleet.write(second, &format!("SELECT 1;\n-- {comment}\nUPDATE prices SET price = price + 1"));
+        fleet.run(&format!("migrate tenants/{number} steps"));
+        assert_eq!(db.number("SELECT price FROM prices"), 701, "{first}");
+        [first, second].iter().for_each(|name| fleet.delete(name));
+    }
+}
+
+#[test]
+fn doubtful_files_that_one_database_has_had_are_given_to_the_others_in_its_order() {
+    let fleet = Fleet::serve().with_tenants(1);
+    fleet.write("10_a.sql", CENTS);
+    fleet.write("11_b.sql", "UPDATE prices SET price = price + 1");
+    fleet.run(MIGRATE);
+    let (db, steps) = (fleet.open("tenants/0"), fleet.pagefold.path("steps"));
+    for (old, new) in
+        [("9_start.sql", "init.sql"), ("10_a.sql", "u3_dns_forward.sql"), ("11_b.sql", "u3_dns_reverse.sql")]
+    {
+        fs::rename(steps.join(old), steps.join(new)).unwrap();
+        db.run(&format!("UPDATE pagefold_migrations SET name = '{new}' WHERE name = '{old}'"));
+    }
+    fleet.run("create tenants/1");
+    fleet.run("migrate tenants/1 steps");
+    fleet.write("u4_more.sql", "UPDATE prices SET price = price * 2");
+    fleet.run(MIGRATE);
+    assert_eq!(fleet.prices(), [1402, 1402]);
+    fleet.delete("init.sql");
+    fleet.run("create tenants/2");
+    fleet.assert_refused(MIGRATE, "it lacks init.sql");
+}
+
+#[test]
+fn one_tenants_own_step_does_not_stop_the_others() {
+    let fleet = Fleet::serve().with_tenants(3);
+    fleet.write("9.1_fix.sql", "UPDATE prices SET price = 8");
+    fleet.run("migrate tenants/0 steps");
+    fleet.delete("9.1_fix.sql");
+    fleet.write("10_cents.sql", CENTS);
+    fleet.run(MIGRATE);
+    assert_eq!(fleet.prices(), [800, 700, 700]);
+}
+
+#[test]
+fn a_name_can_be_attached_again_if_nothing_has_used_it() {
+    let fleet = Fleet::serve().with_tenants(1);
+    fleet
+        .write("10_cents.sql", &format!("ATTACH ':memory:' AS m; DETACH m; ATTACH ':memory:' AS m; {CENTS}"));
+    fleet.run(MIGRATE);
+    assert_eq!(fleet.prices(), [700]);
 }

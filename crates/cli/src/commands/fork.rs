@@ -2,6 +2,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, ensure};
+use pagefold_access::Scope;
 use pagefold_client::{Admin, At, Client, Connection, Error, Name, Purpose, Settings, Target};
 use pagefold_format::header::{self, Header};
 use pagefold_format::{Label, Version};
@@ -50,7 +51,12 @@ fn fork_without_remains(admin: &Admin, name: &Name, new: &Name, at: At) -> anyho
     let _reading = output::spinner("looking for what deleted rows have left");
     // A scope that covers both this and the new name must cover the parent's too.
     let separator = if new.as_str().starts_with(&format!("{name}.")) { '-' } else { '.' };
-    let prefix = format!("{name}{separator}{:.8}", blake3::hash(new.as_str().as_bytes()).to_hex().as_str());
+    let room = Name::MAX_LENGTH - Scope::CLEARING_TAG - CLEARING.len();
+    let prefix = format!(
+        "{:.room$}{separator}{:.8}",
+        name.as_str(),
+        blake3::hash(new.as_str().as_bytes()).to_hex().as_str()
+    );
     let remove = |fork: &str| match admin.drop(fork) {
         Err(Error::NotFound(_)) => Ok(()),
         dropped => dropped.with_context(|| format!("cannot delete {fork}")),

@@ -1,5 +1,7 @@
 //! Comparing the two versions of one table.
 
+use std::collections::HashSet;
+use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 
 use pagefold_format::btree::{Malformed, Node};
@@ -45,13 +47,15 @@ pub(super) fn compare(
         true => clean(&tops[0], first)? & clean(&tops[1], second)?,
         false => PageSet::new(),
     };
+    let earlier = Cells::new(tops[0].clone(), shared.clone());
     let cursors = tops.map(|tops| Cells::new(tops, shared.clone()));
     let (readers, next, unmatched) = ([first, second], Default::default(), Default::default());
-    Comparison {
+    let mut comparison = Comparison {
         table,
         dirty,
         matching,
         new_key: table.new_key().filter(|_| matching == Matching::ByKey),
+        repeated: HashSet::new(),
         is_alike,
         readers,
         cursors,
@@ -60,8 +64,9 @@ pub(super) fn compare(
         taken: [0; 2],
         behind: [0; 2],
         pages_left,
-    }
-    .run(visit)
+    };
+    comparison.repeated = comparison.repeated_keys(earlier)?;
+    comparison.run(visit)
 }
 
 /// The roots of a tree's largest subtrees in which nothing has changed.
@@ -89,6 +94,8 @@ struct Comparison<'a> {
     dirty: &'a Dirty,
     matching: Matching,
     new_key: Option<Vec<KeyColumn>>,
+    /// The values of that key which several rows had. They don't say which row is meant, so only equal rows match.
+    repeated: HashSet<Vec<u8>>,
     /// Whether equal bytes are equal rows.
     is_alike: bool,
     readers: [&'a mut Reader; 2],
@@ -131,6 +138,19 @@ impl Comparison<'_> {
             }
         }
         Ok(())
+    }
+
+    fn repeated_keys(&mut self, mut earlier: Cells) -> Result<HashSet<Vec<u8>>, Error> {
+        let (mut hashes, mut repeated) = (HashSet::new(), HashSet::new());
+        while self.new_key.is_some()
+            && let Some(cell) = earlier.next(self.readers[0])?
+        {
+            let key = self.key(0, &cell)?;
+            if !hashes.insert(repeated.hasher().hash_one(&key)) {
+                repeated.insert(key);
+            }
+        }
+        Ok(repeated)
     }
 
     /// Takes a cell from one side or from both, and returns the pairs that this settles.
@@ -220,6 +240,13 @@ impl Comparison<'_> {
                 value => value,
             };
             key.extend(literal(&value, Encoding::Utf8).bytes().chain([b',']));
+        }
+        if self.repeated.contains(&key) {
+            for places in &self.table.columns {
+                if let (Some(at), Some(_)) = (places[side], places[1 - side]) {
+                    key.extend(literal(&row.values[at], Encoding::Utf8).bytes().chain([b',']));
+                }
+            }
         }
         Ok(key)
     }

@@ -1,6 +1,5 @@
 //! The files of a migration. Each is a step with one place in the order, or is known not to be a step, or is refused.
 
-use std::cmp::Ordering;
 use std::collections::HashSet;
 use std::path::Path;
 use std::{fs, io};
@@ -23,7 +22,7 @@ pub struct Step {
     pub name: String,
     pub hash: String,
     pub sql: String,
-    /// Why it may not be applied, though a database that has had it is in order.
+    /// Why it may not be applied, unless some database has had it already.
     #[serde(skip)]
     pub flaw: Option<String>,
 }
@@ -102,23 +101,13 @@ fn step_name(path: &str) -> anyhow::Result<&str> {
 
 fn in_order(steps: Vec<Step>) -> anyhow::Result<Vec<Step>> {
     let mut ranked = Vec::from_iter(steps.into_iter().map(|step| (Rank::of(&step.name), step)));
-    if let Some((_, odd)) = ranked.iter().find(|(rank, _)| rank.compare(&ranked[0].0).is_none()) {
-        bail!(
-            "{} and {} are not numbered in the same way, so their order is unknown; number both alike, or move out what is \
-             not a step",
-            ranked[0].1.name,
-            odd.name
-        );
-    }
+    // Whether steps that are numbered in different ways have an order is for the databases' records to say.
     ranked.sort_by(|(a, first), (b, second)| {
-        a.compare(b).unwrap_or(Ordering::Equal).then(first.name.cmp(&second.name))
+        let by_kind = || (a.is_numbered(), &a.series).cmp(&(b.is_numbered(), &b.series));
+        a.compare(b).unwrap_or_else(by_kind).then(first.name.cmp(&second.name))
     });
-    for [(early, Step { name: first, .. }), (late, Step { name: second, .. })] in ranked.array_windows() {
+    for [(_, Step { name: first, .. }), (_, Step { name: second, .. })] in ranked.array_windows() {
         ensure!(first != second, "{first} is in two subfolders; name the one that is meant");
-        ensure!(
-            flyway_kind(first).is_some() || !early.may_be_dated_after(late),
-            "{first} comes before {second} by its number, but perhaps not by its date; write both dates alike, year first"
-        );
     }
     Ok(ranked.into_iter().map(|(_, step)| step).collect())
 }

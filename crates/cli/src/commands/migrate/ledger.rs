@@ -23,18 +23,21 @@ const TRIES: usize = 4;
 /// A tenant could put a view in the table's place, and that may never end.
 const MOST_INSTRUCTIONS: i32 = 10_000_000;
 
-/// The hash of each step that a database has had, by its name.
-pub struct Ledger(pub BTreeMap<String, String>);
+/// The hash of each step that a database has had, by its name, and the names in the order in which it had them.
+pub struct Ledger(pub BTreeMap<String, String>, pub Vec<String>);
 
 impl Ledger {
     pub fn read(database: &Name) -> anyhow::Result<Self> {
         let mut db = read_only::open(database, At::Latest)?;
         db.progress_handler(MOST_INSTRUCTIONS, Some(|| true))?;
         if !db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'pagefold_migrations'")?.exists([])? {
-            return Ok(Self(BTreeMap::new()));
+            return Ok(Self(BTreeMap::new(), Vec::new()));
         }
         let mut rows = db.prepare("SELECT name, hash FROM pagefold_migrations")?;
-        Ok(Self(rows.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?))
+        let rows: Vec<(String, String)> =
+            rows.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+        let order = rows.iter().map(|(name, _)| name.clone()).collect();
+        Ok(Self(rows.into_iter().collect(), order))
     }
 
     /// The steps that it has yet to have. It fails if what it has had does not fit them.
@@ -69,7 +72,7 @@ impl Ledger {
     }
 }
 
-fn ensure_later<'a>(
+pub fn ensure_later<'a>(
     Step { name, .. }: &Step,
     mut applied: impl Iterator<Item = &'a String>,
 ) -> anyhow::Result<()> {

@@ -1,6 +1,7 @@
 mod folder;
 mod ledger;
 mod naming;
+mod precedent;
 mod readiness;
 mod undoing;
 
@@ -49,10 +50,11 @@ pub fn run(Args { pattern, dir, canary, dry_run, status, engine, each }: Args) -
     if let Some(name) = &engine.only {
         return process::serve(|work| ledger::apply(&engine, name, work));
     }
-    let (steps, admin) = (folder::read(&dir)?, admin()?);
+    let (mut steps, admin) = (folder::read(&dir)?, admin()?);
     engine.check()?;
     let names = pattern.require(&admin)?;
-    let surveyed = names.iter().zip(readiness::survey(&admin, &names, &steps)?);
+    let ledgers = readiness::consult(&admin, &names, &mut steps)?;
+    let surveyed = names.iter().zip(readiness::survey(&admin, &names, ledgers, &steps)?);
     if status {
         return show(&each.format, &steps, surveyed);
     }

@@ -34,6 +34,9 @@ pub struct Rank {
     letter: Option<char>,
     /// The numbers as they are written.
     written: Vec<String>,
+    label: String,
+    /// Where the last number begins, if it may be a part of a word, as in `1_2fa.sql`.
+    doubtful: Option<usize>,
 }
 
 impl Rank {
@@ -50,24 +53,34 @@ impl Rank {
         };
         let (series, mut rest) = label.split_at(start);
         let digits = |text: &str| text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len());
-        let mut written = Vec::new();
+        let (mut written, mut doubtful) = (Vec::new(), None);
         loop {
             let number;
             (number, rest) = rest.split_at(digits(rest));
             written.push(number.to_owned());
-            // The 2 of `1_2fa.sql` is a part of a word, but the `t` of a time and the `b` of `1.2b` begin none.
-            let is_number = |next: &&str| {
-                digits(next) > 0 && next[digits(next)..].chars().take_while(|c| c.is_alphabetic()).count() < 2
-            };
-            let Some(next) = rest.strip_prefix(['.', '_', '-', ':', ' ', 't']).filter(is_number) else {
-                break;
-            };
+            let next = rest.strip_prefix(['.', '_', '-', ':', ' ', 't', 'q', 'w']);
+            let Some(next) = next.filter(|next| digits(next) > 0) else { break };
+            if next[digits(next)..].chars().take_while(|c| c.is_alphabetic()).count() > 1 {
+                doubtful = Some(label.len() - next.len());
+            }
             rest = next;
         }
         let values = written.iter().map(|number| number.trim_start_matches('0'));
         let mut numbers = Vec::from_iter(values.map(|value| Number(value.len(), value.into())));
         while numbers.len() > 1 && numbers.pop_if(|last| last.0 == 0).is_some() {}
-        Self { series: series.into(), numbers, letter: letter(rest), written }
+        Self { series: series.into(), numbers, letter: letter(rest), written, doubtful, label }
+    }
+
+    /// Whether it has the number of an earlier step, or may have: `2_2fa` is after `2_1_a`, but perhaps not after `2_b` or `2.1_a`.
+    pub fn may_tie_with(&self, earlier: &Self) -> bool {
+        let is_word = |at: usize| {
+            let (start, count) = (&self.label[..at], self.written.len() - 1);
+            let rest = earlier.label.strip_prefix(start);
+            earlier.numbers.iter().take(count).eq(self.numbers.iter().take(count))
+                && !start.ends_with('.')
+                && !rest.is_some_and(|rest| rest.starts_with(|c: char| c.is_ascii_digit()))
+        };
+        self.compare(earlier) == Some(Ordering::Equal) || self.doubtful.is_some_and(is_word)
     }
 
     pub fn is_numbered(&self) -> bool {
@@ -88,7 +101,7 @@ impl Rank {
 
     /// Its digits from the year down, if it is read with the year, the day or the month first.
     fn dates(&self) -> [Option<String>; 3] {
-        let parts = Vec::from_iter(self.written.iter().map(|number| format!("{number:0>2}")));
+        let parts = Vec::from_iter(self.written.iter().map(|number| "0".repeat(number.len() % 2) + number));
         let reordered = |order: [usize; 3]| {
             let rest = parts.get(3..).filter(|_| parts[2].len() == 4 && parts[0].len() == 2)?;
             Some(order.map(|at| &*parts[at]).concat() + &rest.concat())

@@ -5,15 +5,16 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashSet};
 
-use anyhow::{anyhow, ensure};
+use anyhow::anyhow;
 use pagefold_client::{Action, Admin, LogPart, Name, Outcome};
 use pagefold_format::{Timestamp, Version};
 
 use super::folder::Step;
 use super::ledger::Ledger;
 use super::naming::Rank;
+use super::precedent;
 use crate::pattern::Pattern;
-use crate::survey;
+use crate::{output, survey};
 
 /// A copy is announced at most this many microseconds before its name is made.
 const ANNOUNCED_WITHIN: u64 = 86_400_000_000;
@@ -29,19 +30,49 @@ pub enum Readiness<'a> {
 
 pub type Surveyed<'a> = anyhow::Result<(Ledger, Readiness<'a>)>;
 
-pub fn survey<'a>(admin: &Admin, names: &[Name], steps: &'a [Step]) -> anyhow::Result<Vec<Surveyed<'a>>> {
+/// Reads the databases' records, and settles by them what the folder leaves in doubt.
+pub fn consult(
+    admin: &Admin,
+    names: &[Name],
+    steps: &mut [Step],
+) -> anyhow::Result<Vec<anyhow::Result<Ledger>>> {
     let ledgers = survey::collect(names, Ledger::read);
+    let mut read = Vec::from_iter(ledgers.iter().flatten());
+    // If those beside them can't be listed, the doubt stays, and is the better thing to report.
+    let others = names.first().filter(|_| precedent::is_lacking(steps, &read));
+    let others = others.and_then(|name| beside(admin, name, names.iter()).ok()).unwrap_or_default();
+    let others = survey::collect(&others, Ledger::read);
+    read.extend(others.iter().flatten());
+    precedent::follow(steps, &read)?;
+    Ok(ledgers)
+}
+
+pub fn survey<'a>(
+    admin: &Admin,
+    names: &[Name],
+    ledgers: Vec<anyhow::Result<Ledger>>,
+    steps: &'a [Step],
+) -> anyhow::Result<Vec<Surveyed<'a>>> {
     let read =
         Vec::from_iter(names.iter().zip(&ledgers).filter_map(|(name, it)| Some((name, it.as_ref().ok()?))));
-    ensure_numbers_differ(steps, &read)?;
     let unfinished = unfinished(admin, &read)?;
     let neighbours = neighbours(admin, &read, steps)?;
     let (last, mut deleted) = (Rank::of(&steps[steps.len() - 1].name), BTreeMap::new());
-    for (name, ledger) in read.into_iter().chain(neighbours.iter().map(|(name, ledger)| (name, ledger))) {
+    let all = Vec::from_iter(read.into_iter().chain(neighbours.iter().map(|(name, ledger)| (name, ledger))));
+    for &(name, ledger) in &all {
         deleted.extend(ledger.deleted(steps).map(|step| (step.clone(), name.clone())));
     }
     // A later one is of a newer folder, as after a canary.
-    deleted.retain(|step, _| Rank::of(step).compare(&last).is_some_and(Ordering::is_lt));
+    deleted.retain(|step, _| Rank::of(step).compare(&last).is_none_or(Ordering::is_lt));
+    deleted.retain(|step, name| {
+        let is_own = is_one_databases_own(step, steps, &all);
+        if is_own {
+            output::warn(&[format!(
+                "only {name} has had {step}; if the others need it too, put that file in the folder"
+            )]);
+        }
+        !is_own
+    });
     let judge = |name, ledger: Ledger| {
         if unfinished.contains(name) {
             let why = "it is empty, since a `create --from` or an `import` has not finished; run that again, or drop it";
@@ -91,18 +122,24 @@ fn unfinished(admin: &Admin, read: &[(&Name, &Ledger)]) -> anyhow::Result<HashSe
     Ok(unfinished)
 }
 
-/// One of two files with the same number may undo the other. Those that have been applied can't be renamed, and stay steps.
-fn ensure_numbers_differ(steps: &[Step], ledgers: &[(&Name, &Ledger)]) -> anyhow::Result<()> {
-    for [Step { name: first, .. }, Step { name: second, .. }] in steps.array_windows() {
-        let has_both =
-            |(_, ledger): &(_, &Ledger)| ledger.0.contains_key(first) && ledger.0.contains_key(second);
-        ensure!(
-            Rank::of(first).compare(&Rank::of(second)) != Some(Ordering::Equal)
-                || ledgers.iter().any(has_both),
-            "no number sets {first} and {second} apart; give each step its own, and end a file that undoes one in .down.sql"
-        );
-    }
-    Ok(())
+/// Whether just one database has had a step, after some of the folder's, while several that were migrated too have not.
+fn is_one_databases_own(step: &str, steps: &[Step], all: &[(&Name, &Ledger)]) -> bool {
+    let migrated = all.iter().map(|(_, ledger)| *ledger).filter(|ledger| !ledger.0.is_empty());
+    let (with, without): (Vec<_>, Vec<_>) = migrated.partition(|ledger| ledger.0.contains_key(step));
+    let [only] = with[..] else { return false };
+    let mut before = only.1.iter().take_while(|name| *name != step);
+    without.len() > 1 && before.any(|name| steps.iter().any(|it| it.name == *name))
+}
+
+/// The databases whose names are as this one's up to its last slash, but for those that are known.
+fn beside<'a>(
+    admin: &Admin,
+    name: &Name,
+    known: impl Iterator<Item = &'a Name>,
+) -> anyhow::Result<Vec<Name>> {
+    let pattern: Pattern = format!("{}*", name.as_str().trim_end_matches(|c| c != '/')).parse()?;
+    let known = HashSet::<_>::from_iter(known);
+    Ok(pattern.list(admin)?.into_iter().map(|it| it.name).filter(|it| !known.contains(it)).collect())
 }
 
 /// If a record stops short of the folder's first step, steps may be missing in between. These are the databases beside
@@ -117,10 +154,7 @@ fn neighbours(
     let Some((name, own)) = short.filter(|_| !read.iter().any(|(_, ledger)| has_first(ledger))) else {
         return Ok(Vec::new());
     };
-    let beside: Pattern = format!("{}*", name.as_str().trim_end_matches(|c| c != '/')).parse()?;
-    let known = HashSet::<_>::from_iter(read.iter().map(|(name, _)| *name));
-    let names =
-        Vec::from_iter(beside.list(admin)?.into_iter().map(|it| it.name).filter(|it| !known.contains(it)));
+    let names = beside(admin, name, read.iter().map(|(name, _)| *name))?;
     let is_ahead =
         |other: &Ledger| has_first(other) && own.0.iter().all(|(step, hash)| other.0.get(step) == Some(hash));
     let ledgers = survey::collect(&names, |name| Ledger::read(name).ok().filter(is_ahead));

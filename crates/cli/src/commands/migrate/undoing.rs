@@ -1,7 +1,7 @@
 //! Recognising the SQL that undoes a step.
 //!
-//! Only a name that leaves no doubt gets a file left out. Anything else that looks like undoing gets it refused, since a
-//! wrong refusal costs a new name or a reworded comment, and a wrong guess costs rows.
+//! Only a name that leaves no doubt gets a file left out. A doubtful name gets it refused, and so does a tool's mark or a
+//! heading. A remark that merely has such a word does not.
 
 use std::collections::HashSet;
 
@@ -10,6 +10,11 @@ use crate::commands::sql::text::{Piece, pieces};
 
 const UNDOING: &str =
     "down downs downgrade dn undo rollback revert reverse backward backwards backout teardown uninstall";
+/// The others have everyday meanings too, as in `ldap_dn` and `dns_reverse`.
+const PLAINLY_UNDOING: &str = "down downs downgrade undo rollback revert";
+/// What stands before the word in the marks of migration tools.
+const TOOLS: [&str; 9] =
+    ["migrate", "goose", "rambler", "dbmate", "micrate", "mig", "direction", "sql section", "create above"];
 const DOING: &str = "up ups upgrade do forward forwards apply deploy install";
 /// These add nothing to a comment that has one of the words above.
 const FILLERS: &str = "above and begin below changes end for here it migrate migration migrations of only part run \
@@ -31,7 +36,8 @@ pub fn is_undo_file(name: &str, names: &[String], stems: &HashSet<Vec<String>>) 
         let twin = |word: &str| [&own[..at], &words(word), &own[at + 1..]].concat();
         // `3_undo_log.sql` beside `3_log.sql` may well be a step.
         let bare = (at + 1 == own.len()).then_some(["", "migration"]).into_iter().flatten();
-        is_among(UNDOING, &own[at]) && DOING.split(' ').chain(bare).any(|word| stems.contains(&twin(word)))
+        is_among(PLAINLY_UNDOING, &own[at])
+            && DOING.split(' ').chain(bare).any(|word| stems.contains(&twin(word)))
     };
     let has_part = |name: &str, list| name.to_lowercase().split('.').skip(1).any(|part| is_among(list, part));
     let is_its_step = |other: &String| {
@@ -40,7 +46,7 @@ pub fn is_undo_file(name: &str, names: &[String], stems: &HashSet<Vec<String>>) 
     [".down.sql", ".rollback.sql"].iter().any(|ending| lower.ends_with(ending))
         || name.rsplit('/').next().and_then(flyway_kind) == Some("U")
         || lower.split_once('/').is_some_and(|(folder, _)| is_among(UNDOING, folder))
-        || (has_part(name, UNDOING) && !has_part(name, DOING) && names.iter().any(is_its_step))
+        || (has_part(name, PLAINLY_UNDOING) && !has_part(name, DOING) && names.iter().any(is_its_step))
         || (0..own.len()).any(has_twin)
 }
 
@@ -79,30 +85,40 @@ fn remark(comment: &str) -> Vec<String> {
 fn is_heading(line: &str, list: &str) -> bool {
     let text = line.trim().trim_start_matches("/*").trim_end_matches("*/");
     let text = text.strip_prefix("--").or(text.strip_prefix("* ")).unwrap_or(text).trim();
-    let is_brief = |part: &str| {
-        let all = remark(part);
-        let others = all.iter().filter(|word| !is_among(list, word) && !is_among(FILLERS, word)).count();
-        all.iter().any(|word| is_among(list, word)) && others <= 1
+    let said = remark(text);
+    let has_word = |words: &[String]| words.iter().any(|word| is_among(list, word));
+    let title = remark(text.split([':', ',', '(']).flat_map(|part| part.split(" - ")).next().unwrap_or(text));
+    let is_bare =
+        has_word(&title) && title.iter().all(|word| is_among(list, word) || is_among(FILLERS, word));
+    let is_mark_of = |tool: &&str| {
+        said.strip_prefix(&words(tool)[..]).and_then(|rest| rest.get(..1)).is_some_and(has_word)
     };
-    let is_set_off =
-        text.starts_with(['+', '!', '@', '#', '=', '/', '[', '<', '*']) || text.starts_with("--");
-    let leads = |word: &String| is_among(list, word) && is_among("up down downgrade rollback", word);
-    text.split([':', ',', '(', ')', '\'', '"']).flat_map(|part| part.split(" - ")).any(is_brief)
-        || remark(text).first().is_some_and(leads)
-        || (is_set_off && remark(text).iter().any(|word| is_among(list, word)))
+    let is_set_off = text.starts_with(['#', '=', '/', '[', '<', '*']) || text.starts_with("--");
+    let leads = matches!(&said[..], [first, second, ..] if is_among(list, first)
+        && is_among(FILLERS, second)
+        && (is_set_off || is_among("up down downgrade rollback", first)));
+    is_bare || leads || TOOLS.iter().any(is_mark_of) || (text.starts_with(['+', '!', '@']) && has_word(&said))
 }
 
 fn marked_half(sql: &str) -> Option<&str> {
     let (mut mark, mut has_upper_half, mut is_liquibase) = (None, false, false);
+    // An unknown tool's mark is the line at the top of the file, with `down` for `up`.
+    let (mut last_code, mut counterparts) = (None, Vec::new());
     for piece in pieces(sql) {
         match piece {
             Piece::Code(code) if code != ";" && mark.is_some() => return mark,
-            Piece::Code(_) => {}
+            Piece::Code(code) => last_code = Some(code),
             Piece::Comment(comment) => {
                 for line in comment.lines() {
                     let said = remark(line);
                     is_liquibase |= said.starts_with(&words("liquibase formatted sql"));
-                    let follows_up = has_upper_half && said.iter().any(|word| is_among(UNDOING, word));
+                    let leads = said.first().is_some_and(|word| is_among("downgrade rollback revert", word));
+                    let follows_up = (has_upper_half && leads) || counterparts.contains(&said);
+                    if let Some(at) =
+                        said.iter().position(|word| word == "up").filter(|_| last_code.is_none())
+                    {
+                        counterparts.push([&said[..at], &words("down"), &said[at + 1..]].concat());
+                    }
                     // Liquibase keeps the undoing SQL in the comment itself.
                     let is_inline = is_liquibase && said.first().is_some_and(|word| word == "rollback");
                     mark = mark.or((!is_inline && (follows_up || is_heading(line, UNDOING))).then_some(line));

@@ -15,19 +15,22 @@ const REHEARSED: &str = "a rehearsal cannot make or change a file that it attach
 pub struct Attachments {
     is_rehearsal: bool,
     has_file: bool,
-    /// SQLite lets go of no file inside a transaction, so these stay attached until its end.
+    may_have_used_one: bool,
+    /// SQLite lets go of no file that it has used inside a transaction, so these stay attached until its end.
     detached: Vec<String>,
 }
 
 impl Attachments {
     pub fn new(is_rehearsal: bool) -> Self {
-        Self { is_rehearsal, has_file: false, detached: Vec::new() }
+        Self { is_rehearsal, has_file: false, may_have_used_one: false, detached: Vec::new() }
     }
 
     /// The authorizer's answer if this has one, or why the statement is refused.
     pub fn authorize(&mut self, asked: Asked) -> Result<Option<c_int>, &'static str> {
         let schema = if asked.action == ffi::SQLITE_ALTER_TABLE { asked.first } else { asked.schema };
         let is_attached = schema.is_some_and(|it| !["main", "temp"].contains(&it));
+        self.may_have_used_one |= is_attached
+            || (schema.is_none() && [ffi::SQLITE_READ, ffi::SQLITE_PRAGMA].contains(&asked.action));
         match (asked.action, asked.first) {
             (ffi::SQLITE_ATTACH, Some(":memory:")) => {}
             (ffi::SQLITE_ATTACH, file) => {
@@ -38,6 +41,7 @@ impl Attachments {
                 }
                 self.has_file = true;
             }
+            (ffi::SQLITE_DETACH, _) if !self.may_have_used_one => {}
             (ffi::SQLITE_DETACH, name) => {
                 self.detached.push(name.ok_or(NOT_A_NAME)?.into());
                 return Ok(Some(SQLITE_IGNORE));

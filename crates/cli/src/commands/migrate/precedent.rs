@@ -1,0 +1,70 @@
+//! Settling what a folder leaves in doubt by what has been applied.
+//!
+//! A file that a database has had can be neither changed nor renamed. So the others get it as it is, and in the same place.
+
+use std::collections::HashMap;
+
+use anyhow::bail;
+
+use super::folder::Step;
+use super::ledger::{Ledger, ensure_later};
+use super::naming::{Rank, flyway_kind};
+
+/// Whether these records leave a doubt that others might settle.
+pub fn is_lacking(steps: &[Step], ledgers: &[&Ledger]) -> bool {
+    let places = places(steps, ledgers);
+    open_doubt(steps, &places).is_some()
+        || steps.iter().any(|it| it.flaw.is_some() && !places.contains_key(&it.name))
+}
+
+/// Fails if the order is still in doubt.
+pub fn follow(steps: &mut [Step], ledgers: &[&Ledger]) -> anyhow::Result<()> {
+    let places = places(steps, ledgers);
+    if open_doubt(steps, &HashMap::new()).is_some() {
+        steps.sort_by_key(|step| places.get(&step.name).copied().unwrap_or(usize::MAX));
+        if let Some(doubt) = open_doubt(steps, &places) {
+            bail!(doubt);
+        }
+        if let (had, [next, ..]) = steps.split_at(places.len()) {
+            ensure_later(next, had.iter().map(|step| &step.name))?;
+        }
+    }
+    for step in steps {
+        step.flaw.take_if(|_| ledgers.iter().any(|ledger| ledger.0.get(&step.name) == Some(&step.hash)));
+    }
+    Ok(())
+}
+
+/// The places of steps in the record that has most of them.
+fn places(steps: &[Step], ledgers: &[&Ledger]) -> HashMap<String, usize> {
+    let count = |ledger: &Ledger| steps.iter().filter(|it| ledger.0.get(&it.name) == Some(&it.hash)).count();
+    let fullest = ledgers.iter().max_by_key(|ledger| count(ledger)).filter(|ledger| count(ledger) > 0);
+    let place =
+        |step: &Step| Some((step.name.clone(), fullest?.1.iter().position(|name| *name == step.name)?));
+    steps.iter().filter_map(place).collect()
+}
+
+fn open_doubt(steps: &[Step], places: &HashMap<String, usize>) -> Option<String> {
+    let is_open = |pair: &&[Step; 2]| !pair.iter().all(|step| places.contains_key(&step.name));
+    steps.array_windows().filter(is_open).find_map(|[first, second]| doubt(&first.name, &second.name))
+}
+
+fn doubt(first: &str, second: &str) -> Option<String> {
+    let (early, late) = (Rank::of(first), Rank::of(second));
+    if early.compare(&late).is_none() {
+        Some(format!(
+            "{first} and {second} are not numbered in the same way, so their order is unknown; number both alike, or move \
+             out what is not a step"
+        ))
+    } else if late.may_tie_with(&early) {
+        Some(format!(
+            "no number sets {first} and {second} apart; give each step its own, and end a file that undoes one in .down.sql"
+        ))
+    } else if flyway_kind(first).is_none() && early.may_be_dated_after(&late) {
+        Some(format!(
+            "{first} comes before {second} by its number, but perhaps not by its date; write both dates alike, year first"
+        ))
+    } else {
+        None
+    }
+}
