@@ -24,6 +24,10 @@ use serde::{Deserialize, Serialize};
 pub const FOREIGN: &str = "its folder has the data of another member, or of another group, and is kept as it is; \
     mount the right disk there, or empty it";
 
+pub const DISPLACED: &str = "its disk is kept as it is, since its group was founded anew without it, as happens if \
+    disks are mounted late; if the new group has no data, stop its three machines, mount their disks, delete the file \
+    NODE.founded beside each, and start them; see \"Disks of different groups\" in docs/repairs.md";
+
 /// How far a log reaches. The greatest in a group holds all that was ever committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Position {
@@ -174,6 +178,9 @@ pub struct Lineage {
     pub machine: Option<u64>,
     /// When the disk first worked in its group, if it did so as this very node.
     pub since: Option<SystemTime>,
+    /// Whether its machine has seen an operator give up the earlier groups, by `pagefold recover`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub refounded: bool,
 }
 
 impl Lineage {
@@ -183,8 +190,13 @@ impl Lineage {
     }
 
     /// Whether it is the node's own disk, and its machine has seen it work in another group since.
-    pub fn is_superseded(&self) -> bool {
+    pub fn is_displaced(&self) -> bool {
         self.is_misplaced() && self.since.is_some()
+    }
+
+    /// Whether an operator has asked for that.
+    pub fn is_superseded(&self) -> bool {
+        self.is_displaced() && self.refounded
     }
 
     /// Whether both disks are in their places, and this one's group came before the other's.
@@ -233,7 +245,7 @@ pub fn salvage_source<'a>(
 /// Decides for a voter whose group does not work without it. An error says what it waits for.
 pub fn admit(me: &ReplicaPosition, others: [&ReplicaPosition; 2]) -> Result<Admission> {
     let group = [me, others[0], others[1]];
-    ensure!(!me.stray, FOREIGN);
+    ensure!(!me.stray, if me.lineage.is_displaced() { DISPLACED } else { FOREIGN });
     let is_blank = |disk: Disk| disk.reach() <= Position::Founding && disk.remains.committed.is_none();
     let (are_blank, is_founded) =
         (group.iter().all(|voter| is_blank(voter.disk)), group.iter().any(|voter| voter.founded));
@@ -440,6 +452,7 @@ mod tests {
             disk: Some(disk),
             machine: Some(machine),
             since: Some(UNIX_EPOCH + Duration::from_secs(disk)),
+            refounded: false,
         }
     }
 

@@ -225,3 +225,33 @@ fn both_groups_go_on_without_a_machine_whose_disks_are_swapped() {
     site.power_on(0);
     site.until_only_troubled(1, &[]);
 }
+
+#[test]
+fn disks_that_are_mounted_late_are_kept_from_a_group_that_nobody_has_used() {
+    const KEY: &str = "db/1/fence";
+    let Some(mut site) = start(3, &[0]) else { return };
+    put(0, KEY);
+    power_off(&mut site);
+    for n in VOTERS {
+        fs::rename(disk(&site, n, 0), site.path(&format!("disk{n}"))).unwrap();
+        fs::remove_dir_all(site.path(&format!("m{n}"))).unwrap();
+    }
+    power_on(&mut site);
+    let marks = VOTERS.map(|n| disk(&site, n, 0).with_extension("founded"));
+    until(|| marks.iter().try_for_each(|mark| fs::metadata(mark).map(drop)));
+    // The first finds the new group at work, and the last finds only the old disks.
+    for n in VOTERS {
+        switch_off(&mut site, n);
+        fs::rename(site.path(&format!("disk{n}")), site.path("old")).unwrap();
+        put_back(&site, disk(&site, n, 0));
+        site.power_on(n);
+        until(|| {
+            let status = status(&site);
+            if status.matches("disks are mounted late").count() > n { Ok(()) } else { Err(status) }
+        });
+    }
+    power_off(&mut site);
+    marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
+    power_on(&mut site);
+    assert!(until(|| has(0, KEY)));
+}

@@ -4,18 +4,22 @@
 //! member's log, and each machine notes it away from the disk too. [`crate::rejoin`] says what follows if they differ.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
+use pagefold_store::{CommitStore, Etcd};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use uuid::Uuid;
 
 use crate::links::Links;
 use crate::node::Node;
 use crate::plan::{NodePlan, Role};
-use crate::rejoin::{Lineage, Position, ReplicaPosition};
+use crate::rejoin::{DISPLACED, Lineage, Position, ReplicaPosition};
 use crate::{files, report};
 
 /// Says on a disk whose it is.
@@ -34,6 +38,10 @@ fn stamp_file(node: &Node) -> PathBuf {
     node.folder().join("generation")
 }
 
+fn refounded_mark(node: &Node) -> PathBuf {
+    node.folder().with_extension("refounded")
+}
+
 fn full_name(node: &Node) -> String {
     format!("{} {} {}", node.plan.id, node.me.name, node.plan.address(&node.me))
 }
@@ -46,7 +54,12 @@ fn own_since(node: &Node, group: u64) -> Option<SystemTime> {
 
 /// For a member whose log names this group.
 pub fn lineage(node: &Node, disk: Option<u64>) -> Lineage {
-    Lineage { disk, machine: node.last_group(), since: disk.and_then(|group| own_since(node, group)) }
+    Lineage {
+        disk,
+        machine: node.last_group(),
+        since: disk.and_then(|group| own_since(node, group)),
+        refounded: refounded_mark(node).exists(),
+    }
 }
 
 /// For a member that has its place in this group.
@@ -60,15 +73,41 @@ pub fn note_group(node: &Node, group: u64) -> Result<()> {
     files::remove(&node.folder().with_extension("generation"))
 }
 
-/// Whether a stray disk is the member's own, from before the group that now `runs` was founded.
-pub async fn is_superseded(node: &Node, disk: u64, runs: u64) -> bool {
+/// Whether a stray disk is the member's own, from before the group that now `runs` was founded. Fails if that group
+/// may have been founded by mistake.
+pub async fn is_superseded(node: &Node, disk: u64, runs: u64) -> Result<bool> {
     let mine = lineage(node, Some(disk));
-    if mine.machine == Some(runs) {
-        return mine.is_superseded();
-    }
     let peers =
         join_all(node.plan.peers(&node.me).map(|peer| report::replica_position(&node.links, peer))).await;
-    peers.iter().flatten().any(|peer| peer.lineage.disk == Some(runs) && mine.precedes(&peer.lineage))
+    let current = || peers.iter().flatten().map(|peer| peer.lineage).filter(|it| it.disk == Some(runs));
+    let is_earlier =
+        if mine.machine == Some(runs) { mine.is_displaced() } else { current().any(|it| mine.precedes(&it)) };
+    let was_asked_for = current().chain([mine]).any(|it| it.machine == Some(runs) && it.refounded);
+    if is_earlier && !was_asked_for && !group_has_had_database(node).await? {
+        let folder = node.folder();
+        ensure!(!spawn_blocking(move || names_database(&folder)).await?.unwrap_or(true), DISPLACED);
+    }
+    Ok(is_earlier)
+}
+
+/// A database's key `db/ID/fence` stays even when it is dropped.
+async fn group_has_had_database(node: &Node) -> Result<bool> {
+    let others = node.plan.client_urls(node.plan.peers(&node.me));
+    let others = Etcd::with_credentials(&others, &node.plan.credentials(node.machine()))?;
+    Ok(!others.scan_keys("db/".into().."db0".into(), 1).await?.is_empty())
+}
+
+/// Whether the end of such a key is anywhere in a member's store or log, however damaged their structure is.
+fn names_database(folder: &Path) -> io::Result<bool> {
+    let logs = std::fs::read_dir(folder.join("member/wal"))?.map(|entry| entry.map(|it| it.path()));
+    for path in logs.chain([Ok(folder.join("member/snap/db"))]) {
+        for part in BufReader::new(File::open(path?)?).split(b'/') {
+            if part?.starts_with(b"fence") {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// The generation in which a member's disk was made, if it was one of the founders.
@@ -127,6 +166,7 @@ pub async fn refound(node: &Node, generation: &str, may_start: bool) -> Result<(
     tracing::warn!("{} has lost its disk along with its whole group, which is founded anew", node.me.name);
     // Once the mark is gone, nothing would show that a disk is superseded.
     super::clear_blank_folder(node).await?;
+    files::replace(&refounded_mark(node), b"")?;
     node.state.send_modify(|state| state.seed = generation.into());
     Ok(())
 }

@@ -20,7 +20,7 @@ pub async fn examine(node: &Node) -> Result<Evidence> {
     let (peer, members) = group(node).await?;
     let runs = peer.group_id().await?;
     if disk.reach() > Position::Founding && owner.group != runs {
-        let is_superseded = generation::is_superseded(node, owner.group, runs).await;
+        let is_superseded = generation::is_superseded(node, owner.group, runs).await?;
         return Ok(if is_superseded { Evidence::Disowned } else { Evidence::Foreign });
     }
     if disk.position == Position::Empty {
