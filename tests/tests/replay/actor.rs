@@ -242,8 +242,10 @@ impl<'a> Actor<'a> {
         // An autocommit statement gives its rows first, and is refused afterwards.
         steps.pop_if(|step| step.is_busy() && step.rows.is_empty());
         let is_saved = after.commits > before.commits;
+        // A savepoint takes no snapshot.
+        let has_read_nothing = !is_saved && steps.iter().all(|step| step.sql == "SAVEPOINT s");
         assert!(
-            after.version >= lower_bound || steps.is_empty(),
+            after.version >= lower_bound || has_read_nothing,
             "{steps:?} saw {}, after {lower_bound}",
             after.version
         );
