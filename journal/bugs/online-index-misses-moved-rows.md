@@ -15,3 +15,6 @@ Validation and a post-commit cursor don't make this mistake: both check the way 
 **Test.** `an_index_follows_leaves_that_change_tables_and_keep_their_bytes`.
 
 **Cost.** One more pass over the changed pages in a catch-up that meets such a leaf.
+
+**A second form.** An independent check of that fix moved a long row. Its overflow pages kept their bytes too, and stayed on the old table's list, so a later change to one gave the index an entry for another table's row.
+The overflow pages of a row that has gone now leave that list (`an_index_forgets_the_overflow_pages_of_a_row_that_has_changed_tables`).

@@ -359,3 +359,14 @@ fn an_index_follows_leaves_that_change_tables_and_keep_their_bytes() {
         }
     }
 }
+
+#[test]
+fn an_index_forgets_the_overflow_pages_of_a_row_that_has_changed_tables() {
+    const NOT_REACHED: Option<i32> = Some(2);
+    let script = pagefold_tests::repository()
+        .join("tests/tests/writers/moved_row/online_index_takes_other_tables_row.py");
+    let mut python = std::process::Command::new("/usr/bin/python3");
+    python.arg("-B").arg(script).arg(pagefold_tests::binary().parent().unwrap());
+    let run = (0..10).map(|_| python.output().unwrap()).find(|run| run.status.code() != NOT_REACHED);
+    assert!(run.as_ref().expect("the commits never fell into three rounds").status.success(), "{run:?}");
+}

@@ -57,6 +57,8 @@ struct Step<'a> {
     doubts_cells: bool,
     /// The pages that have been found to be the table's in the later version.
     found: PageSet,
+    /// The overflow pages of the rows that have gone. They may be another table's now, with the same bytes.
+    gone: PageSet,
 }
 
 impl Table {
@@ -82,13 +84,23 @@ impl Table {
         };
         let changed = &changed;
         let (doubts_cells, found) = (!unexplained.is_empty(), new.clone());
-        let mut step = Step { table: self, later, context, visit, unexplained, doubts_cells, found };
+        let mut step = Step {
+            table: self,
+            later,
+            context,
+            visit,
+            unexplained,
+            doubts_cells,
+            found,
+            gone: PageSet::new(),
+        };
         step.compare(&old, &new)?;
         // An update can change an overflow page and leave the page with its cell alone.
         let owners = step.owners_of_unexplained(changed)?;
         step.compare(&owners, &owners)?;
-        let Step { unexplained, found, .. } = step;
-        (self.snapshot, self.pages) = (later, (&self.pages - changed) | found);
+        let Step { gone, unexplained, found, .. } = step;
+        (&gone - &found).iter().for_each(|page| _ = self.owners.remove(&PageNo(page)));
+        (self.snapshot, self.pages) = (later, (&self.pages - changed - gone) | found);
         if unexplained.is_empty() && owners.is_disjoint(changed) { Ok(()) } else { Err(Stop::Unsure) }
     }
 
@@ -152,6 +164,7 @@ impl Step<'_> {
                 self.table.owners.insert(number, row.number);
             } else {
                 self.unexplained.remove(number.0);
+                self.gone.insert(number.0);
             }
             self.context.page_of(if has_come { self.later } else { self.table.snapshot }, number)
         };
