@@ -67,6 +67,8 @@ pub struct CookieSkew {
     is_outdated: bool,
     /// Whether a transaction has failed for that since the last change. The next one must not.
     has_refused: bool,
+    /// Whether `PRAGMA schema_version` has been refused for a skew.
+    is_in_the_way: bool,
 }
 
 impl CookieSkew {
@@ -95,6 +97,22 @@ impl CookieSkew {
         self.is_outdated = self.is_wanted && shown != self.latest;
         // A backup starts over whenever the cache is emptied.
         std::mem::replace(&mut self.shown, shown) != shown || self.is_outdated && user != User::Nobody
+    }
+
+    /// Whether the open transaction is shown a false cookie, so that `PRAGMA schema_version` must be refused.
+    pub fn refuses_query(&mut self) -> bool {
+        self.is_in_the_way |= self.shown != 0;
+        self.shown != 0
+    }
+
+    /// Whether SQLite should drop its schema outright, since the true cookie `is_asked_for` or has been refused.
+    pub fn should_end(&self, is_asked_for: impl FnOnce() -> bool) -> bool {
+        (self.is_wanted || self.current != 0) && (self.is_in_the_way || is_asked_for())
+    }
+
+    /// It has, between two snapshots. No skew is needed any more.
+    pub fn end(&mut self) {
+        *self = Self { latest: self.latest, ..Self::default() };
     }
 
     /// Whether it still matters that a statement reads a table.

@@ -20,7 +20,7 @@ use pagefold_transaction::Error;
 use crate::abort::{Abort, Recovery, is_making_savepoint, is_releasing_outermost, may_be_flushing};
 use crate::cookie::{CookieSkew, User};
 use crate::stalled::Stalled;
-use crate::{Account, During, Failure, HostView, StatementView, Tracker, codes, sql};
+use crate::{Account, During, Event, Failure, HostView, StatementView, Tracker, codes, sql};
 
 /// What is said when `locking_mode` is EXCLUSIVE.
 pub const EXCLUSIVE_MODE_REFUSED: &str = "locking_mode=EXCLUSIVE would hide transactions from Pagefold and never see \
@@ -628,6 +628,25 @@ impl<H: HostView> Machine<H> {
     /// Alters bytes that were read at `offset`, so that SQLite's modules forget what they may have failed to read.
     pub fn skew_cookie(&self, bytes: &mut [u8], offset: u64) {
         self.cookie.apply(bytes, offset);
+    }
+
+    /// Whether `PRAGMA schema_version` would meet such a cookie in the snapshot that SQLite has.
+    pub fn refuses_cookie_query(&mut self) -> bool {
+        self.is_locked() && self.cookie.refuses_query()
+    }
+
+    /// Whether to have SQLite drop its schema now, in place of showing it such a cookie. No statement may be using that.
+    pub fn wants_schema_dropped(&self, host: &H, event: Event, statement: H::Statement<'_>) -> bool {
+        let is_query = || event == Event::Start && statement.is_pragma("schema_version");
+        !self.is_locked()
+            && self.cookie.should_end(is_query)
+            && host.running().all(|it| it.id() == statement.id() && is_query())
+    }
+
+    /// It has.
+    pub fn note_schema_dropped(&mut self) {
+        self.cookie.end();
+        self.cache_is_suspect = true;
     }
 
     /// SQLite is reading a table. False if that has failed the transaction, which can't be shown the cookie that would have

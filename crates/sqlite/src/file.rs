@@ -120,6 +120,11 @@ pub fn is_inside_call() -> bool {
     DEPTH.get() > 0
 }
 
+/// For the trace callback: whether it is being told of a statement that we are not running ourselves.
+pub fn is_applications_statement() -> bool {
+    DEPTH.get() == 1
+}
+
 /// Runs one of SQLite's calls on an open file that holds a `T`.
 unsafe fn enter<T: Contents>(
     file: *mut ffi::File,
@@ -159,6 +164,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     }
     if event == Event::Start {
         wal::hear(cell, statement);
+        end_cookie_skew(cell, event, statement);
     }
     let Ok(mut database) = cell.try_lock() else { return };
     if event == Event::End && leftover::will_fail_at_reset(database.host, statement) {
@@ -190,6 +196,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
             lower_exclusive_lock(cell, &host, statement);
             release_leftover(cell, &host, statement);
             look_at_journals(cell, &host, statement);
+            end_cookie_skew(cell, event, statement);
         }
         None if event != Event::Row
             && cell.try_lock().is_ok_and(|mut it| it.must_interrupt(event, statement)) =>
@@ -237,6 +244,19 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
     }
     let stand_in = cell.try_lock().ok()?.machine.stand_in(&host, starting)?;
     CString::new(stand_in).ok().map(|sql| host.execute(&sql))
+}
+
+/// Has SQLite forget its schema and its modules' memory, for an application that needs the true cookie.
+fn end_cookie_skew(cell: &Mutex<Database>, event: Event, statement: Statement<'_>) -> Option<()> {
+    let database = cell.try_lock().ok().filter(|_| is_applications_statement())?;
+    let host = database.host.filter(|host| database.machine.wants_schema_dropped(host, event, statement))?;
+    drop(database);
+    // There is no answer if an authorizer has SQLite ignore this pragma.
+    let was_writable = host.pragma_number("writable_schema")? != 0;
+    if host.set_pragma("writable_schema = RESET") == ffi::OK {
+        cell.try_lock().ok()?.machine.note_schema_dropped();
+    }
+    was_writable.then(|| _ = host.set_pragma("writable_schema = ON"))
 }
 
 /// Sees whether a database that was empty still is, as a commit starts. Its first page is then no reason to refuse another

@@ -243,8 +243,9 @@ fn asking_for_wal_always_leaves_a_working_rollback() {
             assert_eq!(count(&other), 0);
         }
     }
-    other.run("PRAGMA journal_mode = OFF; BEGIN; UPDATE counter SET n = 1");
-    assert!(other.execute_batch("PRAGMA journal_mode = WAL").is_err());
+    other.run("PRAGMA journal_mode = OFF; BEGIN; SAVEPOINT s; UPDATE counter SET n = 1");
+    other.run("PRAGMA journal_mode = WAL; ROLLBACK TO s; COMMIT");
+    assert_eq!(count(&pagefold.open("db")), 0);
 }
 
 #[test]

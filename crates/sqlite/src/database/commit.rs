@@ -10,8 +10,8 @@ use super::{Database, TWO_DATABASES};
 use crate::ffi;
 use crate::host::{Host, Schema, Statement};
 
-const NO_JOURNAL: &str = "journal_mode is OFF for this attached database, and a request for WAL may have gone \
-    unheard on this connection; nothing was saved in it, so ask for DELETE or MEMORY";
+const NO_JOURNAL: &str = "journal_mode is OFF for this attached database, so a failed statement could not have been \
+    undone; nothing was saved in it, so ask for DELETE or MEMORY";
 
 const HALF_SAVED: &str =
     "the commit has failed, but a local file in WAL mode or with no journal has saved its part";
@@ -28,7 +28,7 @@ impl Database {
         let has_journal = host.schema().is_some_and(|it| it.has_journal());
         let has_changes = has_journal && !self.had_journal;
         // Any changes that have no journal would be refused there.
-        let may_have_changes = has_journal || self.may_lack_journal() && !may_have_missed_wal(host);
+        let may_have_changes = has_journal || self.may_lack_journal() && !may_be_half_undone(host);
         // A lone statement hears of a failure at the second phase, unless several files commit.
         let is_commit = host.is_committing()
             || host.autocommit() && host.has_other_writer() && !host.running().any(Statement::begins);
@@ -260,7 +260,7 @@ impl Database {
             // The commit that first makes the pointer maps has no lock. It too must directly follow its snapshot.
             self.connection.insist_on_lock();
         }
-        if self.host.as_ref().is_some_and(may_have_missed_wal) {
+        if self.host.as_ref().is_some_and(may_be_half_undone) {
             return Err(Failure::new(ffi::ERROR, NO_JOURNAL));
         }
         // One that has waited for the second phase was checked at its sync, while it still had its journal.
@@ -330,11 +330,9 @@ impl Database {
     }
 }
 
-/// Whether this commit has had no journal, though the application may have asked for WAL and counted on a rollback.
-fn may_have_missed_wal(host: &Host) -> bool {
-    host.has_foreign_main()
-        && host.has_own_trace()
-        && host.schema().is_some_and(|it| !it.has_journal())
+/// Whether this commit has had no journal, and so may hold half of a statement.
+fn may_be_half_undone(host: &Host) -> bool {
+    host.schema().is_some_and(|it| !it.has_journal())
         && !host.is_between_statements()
         && host.pager().is_none()
 }

@@ -323,8 +323,8 @@ impl Database {
         });
         let needs_lock = !self.is_only_checking && self.become_writer()?;
         let host = self.host.as_ref();
-        // A request for WAL may have gone unheard, and SQLite would have kept `OFF` for it.
-        host.filter(|host| host.has_foreign_main()).and_then(Host::pager).inspect(|it| it.leave_off_mode());
+        // With no journal, a statement that fails would leave half of its work to be committed.
+        host.and_then(Host::pager).inspect(|it| it.leave_off_mode());
         self.had_journal = host.and_then(Host::schema).is_some_and(|it| it.has_journal());
         if self.taken_for.take().is_some_and(|step| Some(step) == self.writing_step()) {
             self.connection.note_current();
