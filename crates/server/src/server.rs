@@ -135,6 +135,7 @@ impl Server {
         }
         let mut tasks = JoinSet::new();
         if let Some(sole_use) = sole_use {
+            tasks.spawn(sole_use.clone().keep_places_noted(node.groups.clone()));
             let (node, place) = (node.clone(), place.clone());
             tasks.spawn(async move {
                 sole_use.met_original.notified().await;

@@ -28,13 +28,14 @@ use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::contact::{AT_ONCE, Contact, Outcome, Question, read_contacts, secret_key};
-use crate::groups::Group;
+use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::members;
 use crate::whereabouts::{Places, Whereabouts};
 
 /// How often a server looks for a question.
 pub const LISTEN_EVERY: Duration = Duration::from_secs(2);
+const NOTE_PLACES_EVERY: Duration = Duration::from_secs(10);
 const TO_ANSWER: Duration = Duration::from_secs(7);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Ends the name of an original's contact, once that has been asked. Later starts pass over it, but a recovery calls it.
@@ -180,6 +181,19 @@ impl SoleUse {
             whereabouts.note().await.map_err(unavailable)?;
         }
         Ok(())
+    }
+
+    /// Keeps up with members that are replaced while this server runs, until it is cancelled. Or its next start would see a move.
+    pub async fn keep_places_noted(self: Arc<Self>, groups: Arc<Groups>) {
+        loop {
+            sleep(NOTE_PLACES_EVERY).await;
+            let is_granted = self.verdicts.lock().get(&self.home) == Some(&Permission::Granted);
+            if let Some(home) = groups.numbered(self.home).filter(|it| is_granted && !it.urls.is_empty())
+                && let Err(error) = self.note_places(&home).await
+            {
+                tracing::debug!(%error, "could not note where the stores are");
+            }
+        }
     }
 
     async fn is_move_unconfirmed(&self, group: &Group) -> Result<bool, Refusal> {

@@ -228,6 +228,27 @@ fn so_does_a_copy_that_is_reached_through_its_originals_proxy() {
 }
 
 #[test]
+fn members_that_get_new_urls_under_a_running_server_are_no_copy() {
+    let (packs, mut etcd) = (tempfile::tempdir().unwrap(), Etcd::start());
+    let mut pagefold = with_shop(etcd.serve(packs.path()));
+    etcd.signal(Signal::KILL);
+    etcd.child.wait().unwrap();
+    let advertised = etcd.url.replace("127.0.0.1", "localhost");
+    etcd.child = Etcd::spawn(&etcd.folder, &etcd.ports, &["--advertise-client-urls", &advertised]).0;
+    let (runtime, store) =
+        (tokio::runtime::Runtime::new().unwrap(), pagefold_store::Etcd::new(&etcd.url).unwrap());
+    eventually("it was noted", || {
+        let noted =
+            runtime.block_on(pagefold_store::CommitStore::get(&store, "reached/packs-members".into()));
+        noted.is_ok_and(|it| String::from_utf8_lossy(&it.unwrap_or_default()).contains(&advertised))
+    });
+    pagefold.stop();
+    pagefold.start();
+    pagefold.open("shop").run("INSERT INTO t VALUES (2)");
+    pagefold.command(&["gc", "shop"]);
+}
+
+#[test]
 fn a_folder_that_has_its_packs_inside_needs_no_recovery_in_a_new_place() {
     let (mut old, packs) = (Pagefold::serve(), "next/store");
     let mut first = with_shop(serve_on(&old.path(packs)));

@@ -43,7 +43,7 @@ fn a_client_of_version_3_is_refused_and_told_what_to_upgrade() {
     ask(&server, ProtocolVersion::V4, &open).unwrap();
 }
 
-// Later ones compare the histories themselves, and refuse.
+pagefold_tests::test_previous_release!(version_5 = 5: an_old_extension_refuses_a_copy_that_has_overtaken_it);
 pagefold_tests::test_previous_release!(
     version_4 = 4: an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it
 );
@@ -57,6 +57,11 @@ pagefold_tests::test_previous_release!(
 fn an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it(old: Release) {
     assert_eq!(write_after_putting_back(&old, Copy::Overtakes), "eve,fay");
     assert_eq!(write_after_putting_back(&old, Copy::OvertakesAndRestarts), "eve,fay");
+}
+
+fn an_old_extension_refuses_a_copy_that_has_overtaken_it(old: Release) {
+    assert_eq!(write_after_putting_back(&old, Copy::Overtakes), "refused");
+    assert_eq!(write_after_putting_back(&old, Copy::OvertakesAndRestarts), "refused");
 }
 
 fn an_old_extension_that_was_ahead_of_a_copy_stays_refused_when_that_draws_level(old: Release) {
