@@ -24,7 +24,7 @@ pub struct Leftover {
     first_reader: Option<u64>,
     /// Whether the write that is ending has committed, be it with nothing to save.
     has_committed: bool,
-    /// Whether the connection has an R-tree and another database.
+    /// Whether the connection has a temporary R-tree.
     is_beside_r_tree: bool,
     pub is_suspected: bool,
     /// Whether a write has ended where SQLite could not be made to let go, as inside an SQL function.
@@ -75,8 +75,11 @@ impl Leftover {
     /// A statement has ended on such a snapshot. Says whether a write to an R-tree could follow, so that SQLite must ask
     /// before it uses any page.
     pub fn note_end(&mut self, host: &Host) -> bool {
-        let is_r_trees =
-            |it: Statement<'_>| it.sql().is_some_and(|it| it.ends_with(b"_node' VALUES(?1, ?2)"));
+        let is_r_trees = |it: Statement<'_>| {
+            it.sql().is_some_and(|it| {
+                it.starts_with(b"INSERT OR REPLACE INTO 'temp'.") && it.ends_with(b"_node' VALUES(?1, ?2)")
+            })
+        };
         self.is_beside_r_tree =
             self.is_beside_r_tree || host.others().next().is_some() && host.prepared().any(is_r_trees);
         self.is_beside_r_tree
