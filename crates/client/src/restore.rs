@@ -39,6 +39,7 @@ impl Admin {
             live.begin(Purpose::Bulk, &mut busy_handler)?;
             pages |= inspector.changed(searched, live.version())?;
             searched = live.version();
+            live.write_as_copy(self, name)?;
             let outcome = overwrite(&mut live, &mut past, pages.clone());
             match outcome.and_then(|()| save_directly_after(&mut live, searched, &mut busy_handler)) {
                 // Its turn lapsed, or the owner changed, and another writer got in.
@@ -54,6 +55,16 @@ impl Admin {
             Answer::Admin(admin::Answer::Pages(pages)) => Ok(pages),
             _ => Err(Error::unexpected_answer()),
         }
+    }
+}
+
+impl Connection {
+    /// Has the open transaction on the database `name` keep its pages' unused bytes, unless that has `secure_delete on`.
+    pub fn write_as_copy(&mut self, admin: &Admin, name: &str) -> Result<(), Error> {
+        if !admin.storage(name)?.is_some_and(|it| it.zeroes) {
+            self.require_active()?.0.write_verbatim();
+        }
+        Ok(())
     }
 }
 

@@ -36,8 +36,22 @@ impl Admin {
     /// Removes every byte that no kept version has from a database's packs, and from the servers' disks. The servers in
     /// the report are those that did not answer.
     pub fn purge_expired(&self, name: &str) -> Result<Report, Error> {
+        self.purge_by(name, storage::Request::Purge)
+    }
+
+    /// The same for one of the forks that such a report names.
+    pub fn purge_relative(&self, name: &str) -> Result<Report, Error> {
+        self.purge_by(name, storage::Request::PurgeRelative)
+    }
+
+    /// Tells a database's owner that the disks of all servers which have left the cluster are gone.
+    pub fn forget_stopped_servers(&self, name: &str) -> Result<(), Error> {
+        self.ask_of_storage(name, storage::Request::ForgetStoppedServers).map(drop)
+    }
+
+    fn purge_by(&self, name: &str, request: fn(Timestamp) -> storage::Request) -> Result<Report, Error> {
         let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
-        let (database, mut report) = self.ask_of_storage(name, storage::Request::Purge(now))?;
+        let (database, mut report) = self.ask_of_storage(name, request(now))?;
         let (network, copies) = (&self.client.process()?.network, report.copies.get_or_insert_default());
         let request = Request::Cluster(Cluster::Forget(Forget { database, homes: copies.homes.clone() }));
         let fails =

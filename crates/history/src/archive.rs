@@ -137,7 +137,7 @@ pub enum Pressure {
 /// Room in the log for one commit. Drop it once that has been appended or has failed.
 pub struct Reservation {
     archive: Arc<Archive>,
-    id: DatabaseId,
+    cell: usize,
     bytes: u64,
     /// The same if it is for a short memtable, and otherwise 0.
     short: u64,
@@ -152,7 +152,7 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let cell = self.archive.cell(self.id);
+        let cell = self.archive.cell(self.cell);
         cell.reserved.fetch_sub(self.bytes, Ordering::Relaxed);
         cell.short.fetch_sub(self.short, Ordering::Relaxed);
     }
@@ -345,7 +345,7 @@ impl Archive {
         let state = versions.state.read();
         let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));
 
-        self.recount(id, 0, state.unfolded);
+        self.recount(self.cell_for(id, &state.manifest), 0, state.unfolded);
         Ok(History {
             is_closed: Default::default(),
             archive: self.clone(),
@@ -372,15 +372,21 @@ impl Archive {
         })
     }
 
-    /// The share of a database's cell.
-    pub(crate) fn cell(&self, id: DatabaseId) -> &CellShare {
-        &self.cells[self.packs.store.cell_of_group(self.options.locator.group_of(id))]
+    /// The cell that a database's new layers go to, and so the one whose share it uses.
+    pub(crate) fn cell_for(&self, id: DatabaseId, manifest: &Manifest) -> usize {
+        self.packs
+            .store
+            .cell_of_group(manifest.extras.cells.current.unwrap_or(self.options.locator.group_of(id)))
+    }
+
+    pub(crate) fn cell(&self, cell: usize) -> &CellShare {
+        &self.cells[cell]
     }
 
     /// A sum over the cells, as it counts against a database. It leaves out the fullest of the other cells, so one that is
     /// down stops nobody else. However many are, the log then grows to no more than twice its allowance.
-    fn used(&self, id: DatabaseId, weight: impl Fn(&CellShare) -> u64) -> u64 {
-        let own = self.cell(id);
+    fn used(&self, cell: usize, weight: impl Fn(&CellShare) -> u64) -> u64 {
+        let own = self.cell(cell);
         let others = self.cells.iter().filter(|it| !std::ptr::eq(*it, own)).map(&weight);
         let (sum, fullest) = others.fold((0, 0), |(sum, fullest), it| (sum + it, it.max(fullest)));
         weight(own) + sum - fullest
@@ -388,12 +394,12 @@ impl Archive {
 
     /// Follows a change in the weight of one memtable. One that came too long from another server counts for no more
     /// than it could have grown to here, so that it stops nobody else.
-    pub(crate) fn recount(&self, id: DatabaseId, before: u64, after: u64) {
+    pub(crate) fn recount(&self, cell: usize, before: u64, after: u64) {
         let [was_short, is_short] =
             [before, after].map(|weight| if self.is_short(weight) { weight } else { 0 });
-        self.cell(id).short.fetch_add(is_short.wrapping_sub(was_short), Ordering::Relaxed);
+        self.cell(cell).short.fetch_add(is_short.wrapping_sub(was_short), Ordering::Relaxed);
         let [before, after] = [before, after].map(|weight| weight.min(self.options.log_bytes / 3 * 2 + 1));
-        self.cell(id).unfolded.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
+        self.cell(cell).unfolded.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
     }
 
     fn is_short(&self, weight: u64) -> bool {
@@ -401,9 +407,9 @@ impl Archive {
     }
 
     /// Whether a memtable of this weight may grow whatever the long ones hold.
-    fn is_spared(&self, id: DatabaseId, weight: u64) -> bool {
+    fn is_spared(&self, cell: usize, weight: u64) -> bool {
         self.is_short(weight)
-            && self.used(id, |it| it.short.load(Ordering::Relaxed))
+            && self.used(cell, |it| it.short.load(Ordering::Relaxed))
                 < self.options.log_bytes / KEPT_FOR_SHORT_MEMTABLES
     }
 
@@ -414,40 +420,40 @@ impl Archive {
 
     /// For a database whose own memtable has the weight `own`. Pressure alone would come too late: a short message can
     /// stand for hundreds of megabytes of pages, and many can be under way.
-    pub(crate) fn reserve(self: &Arc<Self>, id: DatabaseId, own: u64, bytes: u64) -> Option<Reservation> {
+    pub(crate) fn reserve(self: &Arc<Self>, cell: usize, own: u64, bytes: u64) -> Option<Reservation> {
         let log = self.options.log_bytes;
-        self.cell(id).reserved.fetch_add(bytes, Ordering::Relaxed);
+        self.cell(cell).reserved.fetch_add(bytes, Ordering::Relaxed);
         let wanted =
-            self.used(id, |it| it.reserved.load(Ordering::Relaxed) + it.unfolded.load(Ordering::Relaxed));
+            self.used(cell, |it| it.reserved.load(Ordering::Relaxed) + it.unfolded.load(Ordering::Relaxed));
         let taken = wanted - bytes;
-        let (is_spared, is_short) = (self.is_spared(id, own + bytes), self.is_short(own + bytes));
+        let (is_spared, is_short) = (self.is_spared(cell, own + bytes), self.is_short(own + bytes));
         let reservation =
-            Reservation { archive: self.clone(), id, bytes, short: if is_short { bytes } else { 0 } };
-        self.cell(id).short.fetch_add(reservation.short, Ordering::Relaxed);
+            Reservation { archive: self.clone(), cell, bytes, short: if is_short { bytes } else { 0 } };
+        self.cell(cell).short.fetch_add(reservation.short, Ordering::Relaxed);
         let room = if is_short { log } else { log - log / KEPT_FOR_SHORT_MEMTABLES };
         // However large a commit is, a log that is nearly empty takes it.
         (is_spared || wanted <= room || taken <= log / KEPT_FOR_SHORT_MEMTABLES).then_some(reservation)
     }
 
     /// The share of its allowance that the log has used, as it counts against a database.
-    pub(crate) fn fullness(&self, id: DatabaseId) -> f64 {
-        self.unfolded(id) as f64 / self.options.log_bytes as f64
+    pub(crate) fn fullness(&self, cell: usize) -> f64 {
+        self.unfolded(cell) as f64 / self.options.log_bytes as f64
     }
 
     /// The same in bytes.
-    pub(crate) fn unfolded(&self, id: DatabaseId) -> u64 {
-        self.used(id, |it| it.unfolded.load(Ordering::Relaxed))
+    pub(crate) fn unfolded(&self, cell: usize) -> u64 {
+        self.used(cell, |it| it.unfolded.load(Ordering::Relaxed))
     }
 
     /// For a database whose own memtable has this weight. That counts for half as much again, so one database can
     /// fill no more than two thirds of the log, and those with short memtables feel nothing until their own part is full
     /// too.
-    pub(crate) fn pressure(&self, id: DatabaseId, own: u64) -> Pressure {
+    pub(crate) fn pressure(&self, cell: usize, own: u64) -> Pressure {
         const SLOW_FROM: f64 = 2.0 / 3.0;
-        match self.fullness(id) + own as f64 / 2.0 / self.options.log_bytes as f64 {
+        match self.fullness(cell) + own as f64 / 2.0 / self.options.log_bytes as f64 {
             ..SLOW_FROM => Pressure::None,
             ..1.0 if self.is_short(own) => Pressure::None,
-            _ if self.is_spared(id, own) => Pressure::None,
+            _ if self.is_spared(cell, own) => Pressure::None,
             fullness @ ..1.0 => {
                 Pressure::Slow(LONGEST_DELAY.mul_f64(((fullness - SLOW_FROM) / (1.0 - SLOW_FROM)).powi(2)))
             }

@@ -26,8 +26,11 @@ pub(crate) struct OtherCells {
     pub current: Option<u16>,
     /// Whether the older layers are to follow them.
     pub gathers: bool,
-    /// All that it has ever put packs in.
+    /// All that it has put packs in, and not seen empty since.
     pub used: BTreeSet<u16>,
+    /// Those that it has. Only a put that arrived late can be there.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub left: BTreeSet<u16>,
 }
 
 impl OtherCells {
@@ -39,7 +42,7 @@ impl OtherCells {
 impl History {
     /// The cell that new layers go to.
     pub fn cell(&self) -> usize {
-        self.archive.packs.store.cell_of_group(self.group_for_layers())
+        self.archive.cell_for(self.id, &self.manifest())
     }
 
     fn group_for_layers(&self) -> u16 {
@@ -67,7 +70,7 @@ impl History {
 
     /// Whether commits are refused for that, or soon will be.
     pub(crate) fn is_short_of_room(&self) -> bool {
-        self.room() < space::LEFT_BY_COMMITS + self.archive.unfolded(self.id)
+        self.room() < space::LEFT_BY_COMMITS + self.archive.unfolded(self.cell())
     }
 
     /// For collection, which has a reserve.
@@ -110,7 +113,7 @@ impl History {
         let space = space.ok_or_else(|| Error::Invalid(format!("cell {cell} does not answer")))?;
         let no_room = || Error::Invalid(format!("cell {cell} has too little room for the database"));
         let bytes: u64 = self.outside(&self.manifest(), cell).map(|it| it.bytes).sum();
-        if space.for_layers() < bytes + space::LEFT_BY_COMMITS + self.archive.unfolded(self.id) {
+        if space.for_layers() < bytes + space::LEFT_BY_COMMITS + self.archive.unfolded(self.cell()) {
             return Err(no_room());
         }
         let folded = self.manifest().folded.version;
@@ -129,8 +132,28 @@ impl History {
             let cells = &mut manifest.extras.cells;
             (cells.current, cells.gathers) = (current, gathers);
             cells.used.extend(current);
+            cells.left.retain(|host| Some(*host) != current);
         })
         .await
+    }
+
+    /// Stops depending on the cells in which it has nothing any more.
+    pub(crate) async fn leave_empty_cells(&self) -> Result<(), Error> {
+        let is_idle =
+            |cells: &OtherCells, host| cells.current != Some(host) && !self.layer_refs.knows_host(host);
+        let cells = self.manifest().extras.cells.clone();
+        for &host in &cells.used {
+            if is_idle(&cells, host) && self.archive.layers_in(self.id, Some(host)).await?.is_empty() {
+                self.publish(|manifest| {
+                    let cells = &mut manifest.extras.cells;
+                    if is_idle(cells, host) && cells.used.remove(&host) {
+                        cells.left.insert(host);
+                    }
+                })
+                .await?;
+            }
+        }
+        Ok(())
     }
 
     fn outside<'a>(&self, manifest: &'a Manifest, cell: usize) -> impl Iterator<Item = &'a Layer> {

@@ -50,7 +50,7 @@ impl History {
             let (first, last) =
                 (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
             let anchor = self.anchor_for_fold(last.version).await?;
-            let permit = self.archive.cell(self.id).folds.acquire().await;
+            let permit = self.archive.cell(self.cell()).folds.acquire().await;
             let mut layer = if may_inline && segment.staged.is_none() && self.may_inline(segment.weight) {
                 Box::pin(self.write_with(&segment, Images::None))
                     .await?

@@ -30,6 +30,18 @@ impl History {
         }
         let commit = self.versions.commit(version).await?;
         self.fold_through(version).await?;
+        // A fork gets its own copy of a layer that is in the manifest, where no purge would find the later versions.
+        let copies_later_versions = || {
+            self.manifest()
+                .layers
+                .iter()
+                .any(|it| it.inline.is_some() && (it.first..it.last).contains(&version))
+        };
+        if copies_later_versions() {
+            let _no_rewrite = self.maintenance.rewriting.lock().await;
+            *self.maintenance.folding.lock().await = None;
+            Box::pin(self.pack_inline()).await?;
+        }
         let anchor = self.anchor_for_fork(&commit).await?;
 
         // No layer can leave this manifest, and so none can be deleted, until the fork's references are in place.

@@ -84,7 +84,11 @@ impl History {
         let mut state = self.versions.state.write();
         let weight = state.append(record, images, &self.archive, true);
         self.versions.publish(&state);
-        self.archive.recount(self.id, state.unfolded - weight, state.unfolded);
+        self.archive.recount(
+            self.archive.cell_for(self.id, &state.manifest),
+            state.unfolded - weight,
+            state.unfolded,
+        );
         let limit = self.archive.options.fold_bytes;
         if state.unfolded == weight || (limit..limit + weight).contains(&state.unfolded) {
             self.maintenance.fold_soon();
@@ -105,7 +109,7 @@ impl History {
 
     /// How to treat the next commit.
     pub fn pressure(&self) -> Pressure {
-        self.archive.pressure(self.id, self.versions.published.load().unfolded)
+        self.archive.pressure(self.cell(), self.versions.published.load().unfolded)
     }
 
     /// Keeps room in the log for a commit, if there is any. It has at most this many bytes of whole pages apart
@@ -113,7 +117,7 @@ impl History {
     pub fn reserve(&self, bytes: u64, new_pages: u32, is_staged: bool) -> Option<Reservation> {
         let segment = if is_staged { self.archive.segment_weight() } else { 0 };
         let weight = bytes + segment + u64::from(new_pages) / UNWRITTEN_PAGES_IN_A_BYTE;
-        self.archive.reserve(self.id, self.versions.published.load().unfolded, weight)
+        self.archive.reserve(self.cell(), self.versions.published.load().unfolded, weight)
     }
 
     /// Fails if the commit store is too full for commits of any size.
@@ -123,7 +127,7 @@ impl History {
             .options
             .commits_folder
             .as_deref()
-            .map_or(Ok(()), |folder| space::check_for_commit(folder, self.archive.unfolded(self.id)))
+            .map_or(Ok(()), |folder| space::check_for_commit(folder, self.archive.unfolded(self.cell())))
             .map_err(StoreError::Refused)
     }
 
@@ -162,6 +166,6 @@ impl History {
 impl Drop for History {
     fn drop(&mut self) {
         self.close();
-        self.archive.recount(self.id, self.versions.state.read().unfolded, 0);
+        self.archive.recount(self.cell(), self.versions.state.read().unfolded, 0);
     }
 }

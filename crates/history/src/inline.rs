@@ -54,7 +54,7 @@ impl History {
             if run.is_empty() {
                 break;
             }
-            let _permit = self.archive.cell(self.id).folds.acquire().await;
+            let _permit = self.archive.cell(self.cell()).folds.acquire().await;
             Box::pin(self.merge(run, Closing::IfCheap)).await?;
         }
         Ok(())

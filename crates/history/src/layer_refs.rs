@@ -96,6 +96,10 @@ impl LayerRefs {
         layers.iter().any(|id| inner.layers.contains_key(id))
     }
 
+    pub fn knows_host(&self, host: u16) -> bool {
+        self.0.lock().layers.keys().any(|id| id.host == Some(host))
+    }
+
     pub fn note_finished(&self, layer: &Layer) {
         if layer.inline.is_some() {
             return self.forget([layer.id].into_iter());

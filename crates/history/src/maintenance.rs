@@ -137,7 +137,8 @@ impl History {
         self.checkpoint().await?;
         self.rewrite_all(wanted).await?;
         self.find_orphans().await?;
-        self.sweep().await
+        self.sweep().await?;
+        self.leave_empty_cells().await
     }
 
     async fn rewrite_all(&self, wanted: Wanted) -> Result<(), Error> {
@@ -199,7 +200,7 @@ impl History {
         let most_bytes = self.archive.options.small_merge_bytes().min(self.room() / 2);
         let Some(layers) = self.choose_merge(&manifest, skip, most_bytes) else { return Ok(false) };
         drop(manifest);
-        let _permit = self.archive.cell(self.id).folds.acquire().await;
+        let _permit = self.archive.cell(self.cell()).folds.acquire().await;
         self.merge_unless_damaged(layers, Closing::IfCheap).await.map(|()| true)
     }
 
@@ -252,7 +253,7 @@ async fn fold_loop(mut pacer: Pacer) {
         let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 2560.0;
         let time_limit = options.fold_after.min(history.retention() / 4).mul_f64(share);
         let due = unfolded >= options.fold_bytes
-            || (unfolded >= WORTH_FOLDING && history.archive.fullness(history.id) > CROWDED)
+            || (unfolded >= WORTH_FOLDING && history.archive.fullness(history.cell()) > CROWDED)
             || waiting_since.is_some_and(|since| since.elapsed() >= time_limit)
             // Commits may have waited under an earlier owner, or while the last fold's layers were merged.
             || (unfolded > 0 && history.recovery_lag() >= time_limit);
@@ -298,6 +299,9 @@ async fn tidy_loop(mut pacer: Pacer) {
             let is_due = began >= rested || history.is_short_of_room() || history.passed_limit().is_some();
             if is_due && history.rewrite(Wanted::InBackground, history.horizon()).await? {
                 rested = Instant::now() + (began.elapsed() * REST_AFTER_REWRITE).min(IDLE_TICK);
+            }
+            if busy || list {
+                history.leave_empty_cells().await?;
             }
             Ok(if Instant::now() < rested || !is_due {
                 TICK

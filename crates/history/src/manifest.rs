@@ -306,10 +306,15 @@ impl History {
             state.memtable.segments_after(manifest.folded.version).map(|segment| segment.weight).sum()
         };
         let folded = weight_after(&state.manifest) - weight_after(&manifest);
+        let cells = [&state.manifest, &manifest].map(|it| self.archive.cell_for(self.id, it));
+        if cells[0] != cells[1] {
+            self.archive.recount(cells[1], 0, state.unfolded);
+            self.archive.recount(cells[0], state.unfolded, 0);
+        }
         state.unfolded -= folded;
         state.manifest = manifest;
         self.versions.publish(&state);
-        self.archive.recount(self.id, state.unfolded + folded, state.unfolded);
+        self.archive.recount(cells[1], state.unfolded + folded, state.unfolded);
         self.maintenance.fold_soon();
         self.maintenance.tidy_soon();
         Ok(())

@@ -97,9 +97,7 @@ impl History {
     ) -> Result<Option<Vec<Layer>>, Error> {
         let (packs, options) = (&self.archive.packs, &self.archive.options);
         for layer in manifest.layers.iter().filter(|_| occasion.is_purge) {
-            if (can_merge(layer) || layer.kind == Kind::Full)
-                && self.has_excess(std::slice::from_ref(layer)).await?
-            {
+            if self.can_shed_excess(layer).await? {
                 return Ok(Some(vec![layer.clone()]));
             }
         }
@@ -138,6 +136,12 @@ impl History {
             self.archive.closings.spend(0, bytes, &*options.clock);
         }
         Ok(Some(run).filter(|run| !run.is_empty()))
+    }
+
+    /// Whether merging a layer by itself would rid it of versions that a fork has not got.
+    pub(crate) async fn can_shed_excess(&self, layer: &Layer) -> Result<bool, Error> {
+        let is_whole = matches!(layer.kind, Kind::Changes | Kind::Staged) && layer.cut == Cut::default();
+        Ok((is_whole || layer.kind == Kind::Full) && self.has_excess(std::slice::from_ref(layer)).await?)
     }
 
     /// Replaces neighbouring layers with one that says the same.

@@ -174,7 +174,7 @@ impl History {
     /// Reads the whole database, and starts the chain or takes it up again. Folds go on meanwhile, and wait only
     /// while the pages of the last few are read.
     pub(crate) async fn start_chain(&self) -> Result<(), Error> {
-        let _permit = self.archive.cell(self.id).scans.acquire().await;
+        let _permit = self.archive.cell(self.cell()).scans.acquire().await;
         let mut at = self.manifest().folded;
         let _pin = self.versions.pin(at.version)?;
         let mut content = self.hash_whole(&at).await?;

@@ -6,12 +6,13 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Timestamp, Version};
 use tokio::time::{Instant, sleep};
 
+use crate::keys::Keys;
 use crate::rewrite::Wanted;
+use crate::sweep::MOST_FORK_REFS;
 use crate::{Error, History};
 
 /// How long a purge waits for the reads that were under way in the layers that it has replaced.
 const LAST_READS: Duration = Duration::from_secs(10);
-const MOST_FORKS_NAMED: usize = 1000;
 
 /// What the stores have of a database.
 #[derive(Clone, Debug)]
@@ -24,8 +25,6 @@ pub struct Storage {
     pub cells: BTreeMap<usize, u64>,
     /// The databases that wrote its packs, or once did.
     pub homes: Vec<DatabaseId>,
-    /// The forks that use packs which it wrote.
-    pub forks: Vec<DatabaseId>,
 }
 
 impl History {
@@ -55,8 +54,6 @@ impl History {
 
     /// What the stores have of the database now.
     pub async fn storage(&self) -> Result<Storage, Error> {
-        let forks = self.store.scan_keys(self.keys.fork_refs(), MOST_FORKS_NAMED).await?;
-        let forks = forks.iter().filter_map(|key| str::from_utf8(key).ok()?.rsplit('/').next()?.parse().ok());
         let (manifest, mut cells) = (self.manifest(), BTreeMap::new());
         for layer in manifest.all_layers().filter(|layer| layer.inline.is_none()) {
             *cells.entry(self.cell_of(layer)).or_default() += layer.bytes;
@@ -68,8 +65,34 @@ impl History {
             pinned_versions: manifest.pinned.commits.len(),
             cells,
             homes: self.homes(),
-            forks: forks.collect(),
         })
+    }
+
+    /// The other databases that may use packs which this one has, or once had: those that wrote them, and all their forks.
+    pub async fn relatives(&self) -> Result<BTreeSet<DatabaseId>, Error> {
+        let (mut relatives, former_ids) = (BTreeSet::new(), self.manifest().extras.ancestors.clone());
+        for home in self.homes() {
+            let keys = Keys::of(home);
+            let mut stores = vec![self.store.clone()];
+            if self.store.get(keys.manifest.clone()).await?.is_some() && !former_ids.contains(&home) {
+                relatives.insert(home);
+            } else if let Some(every_store) = &self.archive.options.every_store
+                && self.last_recovered().is_some()
+            {
+                // Only a recovery can put the users of a pack in several groups.
+                stores = every_store().await?;
+            }
+            for store in stores {
+                let refs = store.scan_confirmed(keys.fork_refs(), MOST_FORK_REFS).await?;
+                if refs.len() == MOST_FORK_REFS {
+                    return Err(Error::Invalid(format!("a purge can't reach {MOST_FORK_REFS} forks")));
+                }
+                let holder = |key| str::from_utf8(key).ok()?.rsplit('/').next()?.parse::<DatabaseId>().ok();
+                relatives.extend(refs.iter().filter_map(|(key, _)| holder(key)));
+            }
+        }
+        relatives.remove(&self.id);
+        Ok(relatives)
     }
 
     fn homes(&self) -> Vec<DatabaseId> {

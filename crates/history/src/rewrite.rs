@@ -58,6 +58,7 @@ impl History {
             is_full: self.is_short_of_room(),
             is_asked: wanted != Wanted::InBackground,
             is_purge: wanted == Wanted::ToPurge,
+            is_moving: self.choose_to_move(&self.manifest()).is_some(),
         };
         let mut reserved = self.maintenance.folding.lock().await;
         *reserved = None;
@@ -87,7 +88,12 @@ impl History {
         } else if let Some(layer) =
             self.choose_to_move(&manifest).filter(|it| occasion.is_asked || judged.unmovable != Some(it.id))
         {
-            Rewrite::Move(layer)
+            // No purge of a fork's parent would find a copy of its later versions.
+            match self.can_shed_excess(&layer).await {
+                Ok(true) if !manifest.is_damaged(&layer) => Rewrite::Merge(vec![layer], Closing::IfCheap),
+                Ok(_) | Err(Error::Damaged(_)) => Rewrite::Move(layer),
+                Err(error) => return Err(error),
+            }
         } else if let Some(layers) = self.choose_merge(&manifest, 0, most_bytes.min(share)) {
             Rewrite::Merge(layers, Closing::IfCheap)
         } else if let Some(layers) = self.choose_to_close(&manifest, most_bytes, occasion).await? {
@@ -102,7 +108,7 @@ impl History {
         };
         drop((reserved, manifest));
 
-        let _permit = self.archive.cell(self.id).rewrites.acquire().await;
+        let _permit = self.archive.cell(self.cell()).rewrites.acquire().await;
         match rewrite {
             Rewrite::Move(layer) => {
                 let (id, moved) = (layer.id, Box::pin(self.move_layer(layer)).await);

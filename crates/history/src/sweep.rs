@@ -8,11 +8,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Version};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 
+use crate::cells::OtherCells;
 use crate::checkpoint::Checkpointer;
 use crate::keys::{self, Fence, Keys, only};
 use crate::layer::{LayerId, folder_of};
@@ -22,14 +24,16 @@ use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History, Presence
 
 const PARALLEL_DELETES: usize = 8;
 /// More forks of one database than this would make its sweep wrong, so it stops instead.
-const MOST_FORK_REFS: usize = 100_000;
+pub(crate) const MOST_FORK_REFS: usize = 100_000;
+/// How long a cell that a database has left is waited for.
+const LEFT_CELL_ANSWERS_WITHIN: Duration = Duration::from_secs(3);
 
 impl History {
     /// Looks in the stores for what earlier owners left behind, and marks it for the sweep.
     pub(crate) async fn find_orphans(&self) -> Result<(), Error> {
         // A later epoch's packs are a successor's, which this owner knows nothing about.
-        let mut layers =
-            self.archive.stored_layers(self.id, self.manifest().extras.cells.used.clone()).await?;
+        let cells = self.manifest().extras.cells.clone();
+        let mut layers = self.archive.stored_layers(self.id, cells).await?;
         layers.retain(|layer| layer.epoch <= self.epoch);
         for lender in &self.manifest().lenders {
             layers.extend(self.archive.held(*lender, self.id).await?);
@@ -82,8 +86,6 @@ impl Archive {
         label: Option<DatabaseLabel>,
     ) -> Result<(), Error> {
         let (store, keys) = ((self.placement)(id), Keys::of(id));
-        // An emptied manifest stays until the end, to say who the lenders are and what the tombstone must say.
-        let mut emptied = Manifest::new(self.options.clock.wall());
         let fence = store.get(keys.fence.clone()).await?;
         // A commit store that has gone back may have forgotten forks, so the packs stay until they are released.
         match self.presence(id).await {
@@ -91,28 +93,26 @@ impl Archive {
             Ok(_) | Err(Error::Damaged(_)) => {}
             Err(error) => return Err(error),
         }
-        let old = match Manifest::get(&*store, &keys).await {
-            // Its references to other databases' packs are then left, which costs only space.
-            Err(Error::Damaged(_)) => None,
-            old => old?,
+        // An emptied manifest stays until the end, to say who the lenders are and what the tombstone must say.
+        let emptied = loop {
+            let (emptied, unchanged) = self.emptied_manifest(id).await?;
+            let ops = vec![
+                Op::Put(keys.fence.clone(), keys::encode(&Fence::Dropped)),
+                Op::Put(keys.manifest.clone(), emptied.encode()),
+                Op::Delete(only(&keys.head)),
+                Op::Delete(keys.log_from(Version(0))),
+                Op::Delete(keys.announcements()),
+            ];
+            let mut guards = vec![Guard { key: keys.fence.clone(), value: fence.clone() }];
+            guards.extend(unchanged);
+            if keys::write(&*store, Write { guards, ops }).await? {
+                break emptied;
+            } else if store.get(keys.fence.clone()).await? != fence {
+                return Err(Error::Unavailable(
+                    "the database changed owner while it was being dropped; try again".into(),
+                ));
+            }
         };
-        if let Some(old) = old {
-            (emptied.sequence, emptied.lenders, emptied.extras) = (old.sequence, old.lenders, old.extras);
-        }
-        let ops = vec![
-            Op::Put(keys.fence.clone(), keys::encode(&Fence::Dropped)),
-            Op::Put(keys.manifest.clone(), emptied.encode()),
-            Op::Delete(only(&keys.head)),
-            Op::Delete(keys.log_from(Version(0))),
-            Op::Delete(keys.announcements()),
-        ];
-        if !keys::write(&*store, Write { guards: vec![Guard { key: keys.fence.clone(), value: fence }], ops })
-            .await?
-        {
-            return Err(Error::Unavailable(
-                "the database changed owner while it was being dropped; try again".into(),
-            ));
-        }
 
         if let Some(label) = label {
             self.store_tombstone(id, label, &emptied).await?;
@@ -121,7 +121,7 @@ impl Archive {
             self.delete_unused(
                 &*store,
                 id,
-                uncounted(self.stored_layers(id, emptied.extras.cells.used).await?),
+                uncounted(self.stored_layers(id, emptied.extras.cells).await?),
                 None,
             )
             .await?;
@@ -132,6 +132,31 @@ impl Archive {
         keys::write(&*store, Write { guards: Vec::new(), ops: vec![Op::Delete(only(&keys.manifest))] })
             .await?;
         Ok(())
+    }
+
+    /// What a drop keeps of a manifest, and a guard against an owner that goes on to another cell meanwhile.
+    async fn emptied_manifest(&self, id: DatabaseId) -> Result<(Manifest, Option<Guard>), Error> {
+        let (store, keys, packs) = ((self.placement)(id), Keys::of(id), &*self.packs.store);
+        let mut emptied = Manifest::new(self.options.clock.wall());
+        let read =
+            async { Ok((store.get(keys.manifest.clone()).await?, Manifest::get(&*store, &keys).await?)) };
+        match read.await {
+            Ok((value, old)) => {
+                if let Some(old) = old {
+                    (emptied.sequence, emptied.lenders, emptied.extras) =
+                        (old.sequence, old.lenders, old.extras);
+                }
+                Ok((emptied, Some(Guard { key: keys.manifest, value })))
+            }
+            // Its packs may be in any cell.
+            Err(Error::Damaged(_)) => {
+                let stored = Folder::list(packs, id).await?.read(packs).await?.checkpoints;
+                emptied.lenders = stored.first().map(|it| it.manifest.lenders.clone()).unwrap_or_default();
+                emptied.extras.cells = self.all_hosts();
+                Ok((emptied, None))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Whether a database that has been destroyed has packs which wait for [`Self::release`], under any id that it has had.
@@ -190,24 +215,33 @@ impl Archive {
         .await
     }
 
-    /// Those in a database's own cell, and in the cells of these groups.
-    async fn stored_layers(
-        &self,
-        home: DatabaseId,
-        hosts: BTreeSet<u16>,
-    ) -> Result<BTreeSet<LayerId>, Error> {
-        let mut layers = BTreeSet::new();
-        for host in [None].into_iter().chain(hosts.into_iter().map(Some)) {
-            let packs = self.packs.store.list(&folder_of(home, host)).await?;
-            layers.extend(packs.iter().filter_map(|pack| LayerId::of_pack(home, host, &pack.name)));
+    /// Those in a database's own cell, and in these. One that it has left need not answer.
+    async fn stored_layers(&self, home: DatabaseId, cells: OtherCells) -> Result<BTreeSet<LayerId>, Error> {
+        let mut layers = self.layers_in(home, None).await?;
+        for host in cells.used {
+            layers.extend(self.layers_in(home, Some(host)).await?);
+        }
+        for host in cells.left {
+            let late = tokio::time::timeout(LEFT_CELL_ANSWERS_WITHIN, self.layers_in(home, Some(host))).await;
+            layers.extend(late.into_iter().flatten().flatten());
         }
         Ok(layers)
     }
 
+    pub(crate) async fn layers_in(
+        &self,
+        home: DatabaseId,
+        host: Option<u16>,
+    ) -> Result<BTreeSet<LayerId>, Error> {
+        let packs = self.packs.store.list_own(&folder_of(home, host)).await?;
+        Ok(packs.iter().filter_map(|pack| LayerId::of_pack(home, host, &pack.name)).collect())
+    }
+
     /// A group in each cell, for an id whose manifest is gone.
-    fn all_hosts(&self) -> BTreeSet<u16> {
+    fn all_hosts(&self) -> OtherCells {
         let (store, cells) = (&self.packs.store, self.packs.store.cell_count());
-        (0..cells).filter(|_| cells > 1).filter_map(|cell| store.group_in(cell)).collect()
+        let used = (0..cells).filter(|_| cells > 1).filter_map(|cell| store.group_in(cell)).collect();
+        OtherCells { used, ..OtherCells::default() }
     }
 
     async fn held(&self, home: DatabaseId, holder: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
@@ -224,10 +258,21 @@ impl Archive {
         // Once the reference is gone nothing remembers these layers, so a crash then must find them deleted.
         let store = (self.placement)(holder);
         self.delete_unused(&*store, home, self.spared_by(&*store, home, layers).await?, Some(holder)).await?;
-        let (key, mut rest) = (Keys::of(home).fork_ref(holder), self.held(home, holder).await?);
-        rest.retain(|layer| !layers.contains_key(layer));
-        let op = if rest.is_empty() { Op::Delete(only(&key)) } else { Op::Put(key, keys::encode(&rest)) };
-        keys::write(&*store, Write { guards: Vec::new(), ops: vec![op] }).await?;
+        let key = Keys::of(home).fork_ref(holder);
+        // A former owner may wake here, after its successor has given back more.
+        while let Some(stored) = store.get(key.clone()).await? {
+            let mut rest: BTreeSet<LayerId> = keys::decode(&stored)?;
+            rest.retain(|layer| !layers.contains_key(layer));
+            let op = if rest.is_empty() {
+                Op::Delete(only(&key))
+            } else {
+                Op::Put(key.clone(), keys::encode(&rest))
+            };
+            let guards = vec![Guard { key: key.clone(), value: Some(stored) }];
+            if keys::write(&*store, Write { guards, ops: vec![op] }).await? {
+                break;
+            }
+        }
         self.delete_unused(&*store, home, self.spared_by(&*store, home, layers).await?, None).await
     }
 

@@ -14,6 +14,10 @@ pub enum Request {
     Purge(Timestamp),
     /// Moves the history to the cell with this number.
     MoveToCell(u16),
+    /// A purge of one of the databases that another's has named. It names none in its turn.
+    PurgeRelative(Timestamp),
+    /// Says that the disk caches of the servers which have left the cluster are gone, so that no purge asks them again.
+    ForgetStoppedServers,
 }
 
 /// What is stored of a database.
@@ -36,7 +40,7 @@ pub struct Report {
 /// Where bytes may be left after a purge.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Copies {
-    /// The forks that use the database's packs, as far as the token covers them.
+    /// The databases that share packs with this one through forks, as far as the token covers them.
     pub forks: Vec<Name>,
     /// How many others do, dropped ones included.
     pub other_forks: u32,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{self, Cluster, Manage};
 use crate::rows::{AllocationKind, MaxRowid, Needs, Rows};
+use crate::storage::Request::{ForgetStoppedServers, PurgeRelative};
 use crate::{Answer, Ids, Refusal, Request, Setting, recovery, region, transaction, version_4, version_5};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
@@ -65,6 +66,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             )) => ProtocolVersion::V6,
             Self::Cluster(Cluster::Region(_)) | Self::Manage(_, Manage::Region(_)) => V5,
             Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
+            Self::Manage(_, Manage::Storage(PurgeRelative(_) | ForgetStoppedServers)) => ProtocolVersion::V6,
             Self::Cluster(Cluster::Forget(_) | Cluster::Retire(_)) | Self::Manage(_, Manage::Storage(_)) => {
                 V5
             }

@@ -2,12 +2,15 @@
 
 use std::borrow::Borrow;
 
-use crate::admin::Cluster;
+use crate::admin::{Cluster, Manage};
 use crate::conditions::{Bases, Conditions};
-use crate::{Request, region, transaction};
+use crate::{Request, region, storage, transaction};
 
 /// What to send a server of version 5 in place of a request that it lacks, if it has another way.
 pub fn write_request<T>(request: &Request<T>) -> Option<Request> {
+    if let Request::Manage(database, Manage::Storage(storage::Request::PurgeRelative(time))) = request {
+        return Some(Request::Manage(*database, Manage::Storage(storage::Request::Purge(*time))));
+    }
     let Request::Cluster(Cluster::Region(request)) = request else { return None };
     Some(Request::Cluster(Cluster::Region(match request {
         region::Request::ChangeFrom(_, change) => region::Request::Change(change.clone()),

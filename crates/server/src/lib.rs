@@ -8,6 +8,7 @@ mod actions;
 mod authorization;
 mod budget;
 mod bulletin;
+mod caches;
 mod caller;
 mod catalog;
 mod chores;

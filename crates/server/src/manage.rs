@@ -449,7 +449,12 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         Manage::Move(server) => ("move", format!("to {server}")),
         Manage::Unassign => ("move", "to wherever it fits".into()),
         Manage::Collect(_) => ("gc", format!("at version {head}")),
-        Manage::Storage(storage::Request::Purge(_)) => ("gc", format!("with --purge, at version {head}")),
+        Manage::Storage(storage::Request::ForgetStoppedServers) => {
+            ("gc", "with --forget-stopped-servers".into())
+        }
+        Manage::Storage(storage::Request::Purge(_) | storage::Request::PurgeRelative(_)) => {
+            ("gc", format!("with --purge, at version {head}"))
+        }
         Manage::Storage(storage::Request::MoveToCell(cell)) => ("move", format!("to cell {cell}")),
         Manage::Storage(storage::Request::Describe) => return None,
         // A restore is logged where it begins. There is no catch-all, so that each new request gets a decision.

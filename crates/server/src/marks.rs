@@ -11,9 +11,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, try_join_all};
-use pagefold_format::{DatabaseId, Version};
+use pagefold_format::{DatabaseId, Locator, Version};
 use pagefold_history::{Archive, Checkpoint, Error, Folder, Options};
 use pagefold_protocol::Refusal;
+use pagefold_store::gauge::MARKS;
 use pagefold_store::space::Space;
 use pagefold_store::{PackEntry, PackError, PackStore};
 use parking_lot::Mutex;
@@ -26,8 +27,6 @@ use crate::ownership::OwnershipRecord;
 use crate::single_flight::SingleFlight;
 use crate::sole_use::{self, Permission, SoleUse};
 
-/// The folder of the objects by which a cluster knows its pack store.
-const MARKS: &str = "marks";
 const CHECK_EVERY: Duration = Duration::from_secs(3);
 /// How long a server that finds a mark has to say so, before that counts as lost.
 const TO_OBJECT: Duration = Duration::from_secs(7);
@@ -282,20 +281,40 @@ impl Marked {
         Ok(())
     }
 
-    /// Does a put. It counts only if the mark was there before and after it, since a mount can come or go at any time.
+    /// Makes a change. It counts only if the marks were there before and after it, since a mount can come or go at any time.
     async fn guard(
         &self,
         name: &str,
-        put: impl Future<Output = Result<(), PackError>>,
+        change: impl Future<Output = Result<(), PackError>>,
     ) -> Result<(), PackError> {
+        let before = self.marks_to_change(name).await?;
+        change.await?;
+        if !self.may_be_unmounted() {
+            return Ok(());
+        }
+        let after = self.marks_to_change(name).await?;
+        before
+            .iter()
+            .zip(&after)
+            .find(|(old, new)| old != new)
+            .map_or(Ok(()), |(old, _)| Err(wrong_store(old)))
+    }
+
+    /// Finds the mark of an object's cell, and of each to which that passes its changes on.
+    async fn marks_to_change(&self, name: &str) -> Result<Vec<String>, PackError> {
+        let mut marks = vec![self.mark_to_change(name).await?];
+        for group in self.store.successors(self.witness(name).0).await? {
+            marks.push(self.mark_to_change(&format!("{}/", Locator::start_of(group))).await?);
+        }
+        Ok(marks)
+    }
+
+    async fn mark_to_change(&self, name: &str) -> Result<String, PackError> {
         self.unless_wrong(name).await?;
-        let (number, finding) = self.witness(name);
-        let mark = match finding {
-            Some(Finding::Present(mark)) if self.still_has(&mark).await? => mark,
-            _ => self.check(number).await?.mark()?,
-        };
-        put.await?;
-        if self.still_has(&mark).await? { Ok(()) } else { Err(wrong_store(&mark)) }
+        match self.witness(name) {
+            (_, Some(Finding::Present(mark))) if self.still_has(&mark).await? => Ok(mark),
+            (number, _) => self.check(number).await?.mark(),
+        }
     }
 
     /// A mark that shows an object's cell to be the cluster's. A reader need not wait to hear whether this is a copy.
@@ -512,6 +531,10 @@ impl PackStore for Marked {
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
+        // In a bare mount point every delete succeeds.
+        if self.may_be_unmounted() {
+            return self.guard(name, self.store.delete(name)).await;
+        }
         if let (number, None) = self.witness(name)
             && self.sole_use.is_some()
         {

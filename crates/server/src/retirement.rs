@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::{Access, Grant};
+use pagefold_format::Locator;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::storage::Retirement;
-use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED};
+use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED, MARKS};
 use pagefold_store::{PackError, PackStore};
 
 use crate::authorization::denied;
@@ -45,8 +46,17 @@ pub async fn take_step(
             id.is_some_and(|id| store.cell_of_group(groups.number_of(id)) == usize::from(cell))
         }
     };
+    let cells = match step {
+        Retirement::Close { cell, into } | Retirement::Copy { cell, into } => vec![cell, into],
+        Retirement::Reopen(cell) => vec![cell],
+    };
+    for cell in &cells {
+        store_of(*cell)?;
+        check_mark(store, (*cell).into()).await.map_err(later)?;
+    }
     match step {
         Retirement::Close { cell, into } => {
+            check_other_retirements(store, cell.into(), into.into()).await?;
             delete_copies(store, store_of(cell)?, is_of(cell), Some(into.into())).await.map_err(later)?;
             let group = store.group_in(into.into()).expect("every cell has a group");
             store_of(cell)?.put(CLOSED, group.to_string().into()).await.map_err(later)?;
@@ -66,7 +76,40 @@ pub async fn take_step(
                 ))
             })
         }
+    }?;
+    for cell in cells {
+        check_mark(store, cell.into()).await.map_err(later)?;
     }
+    Ok(())
+}
+
+/// Fails if what this server has for a cell is another store than the cluster's, such as a bare mount point.
+async fn check_mark(store: &dyn PackStore, cell: usize) -> Result<(), PackError> {
+    let group = store.group_in(cell).expect("every cell has a group");
+    store.list_own(&format!("{MARKS}/{}", Locator::start_of(group))).await.map(drop)
+}
+
+/// A cell's copies must be in its one successor alone, or no delete and no cancelling would reach them all.
+async fn check_other_retirements(store: &dyn PackStore, cell: usize, into: usize) -> Result<(), Refusal> {
+    for other in 0..store.cell_count() {
+        let text = match store
+            .cell(other)
+            .ok_or(Refusal::Later(format!("cell {other} can't be opened")))?
+            .get(CLOSED)
+            .await
+        {
+            Err(PackError::Missing(_)) => continue,
+            text => text.map_err(later)?,
+        };
+        let Ok(group) = String::from_utf8_lossy(&text).parse() else { continue };
+        let successor = store.cell_of_group(group);
+        if successor == cell || other == cell && successor != into {
+            return Err(Refusal::Invalid(format!(
+                "cell {other} is being retired into cell {successor}; finish that with its restarts, or undo it with --cancel"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Opens a cell again, which must not need its successor. It first lists what that may have copies of, since no later
@@ -95,13 +138,15 @@ async fn delete_copies(
     for list in cell.list(COPIED).await? {
         let group = list.name.split(['/', '-']).nth(1).and_then(|group| group.parse().ok());
         let number = group.map(|it| store.cell_of_group(it)).filter(|it| only.is_none_or(|only| only == *it));
-        let Some(successor) = number.and_then(|it| store.cell(it)) else { continue };
+        let Some((number, successor)) = number.and_then(|it| Some((it, store.cell(it)?))) else { continue };
+        check_mark(store, number).await?;
         // The two may be one bucket under two names.
         if !list.is_unfinished() && !has(successor, &list.name).await? {
             let mut originals = names_in(cell, &is_its_own).await?;
             originals.extend(String::from_utf8_lossy(&cell.get(&list.name).await?).lines().map(String::from));
             delete_all(successor, &names_in(successor, &is_its_own).await? & &originals).await?;
         }
+        check_mark(store, number).await?;
         cell.delete(&list.name).await?;
     }
     Ok(())
@@ -129,7 +174,11 @@ async fn copy(from: &dyn PackStore, to: &dyn PackStore) -> Result<(), PackError>
     });
     let copy_one = async |name: String| match from.get(&name).await {
         Err(PackError::Missing(_)) => Ok(()),
-        content => to.put(&name, content?).await,
+        content => {
+            to.put(&name, content?).await?;
+            // A delete may have passed through both in between.
+            if has(from, &name).await? { Ok(()) } else { to.delete(&name).await }
+        }
     };
     let copies: Vec<_> = objects.into_iter().map(|object| copy_one(object.name).boxed()).collect();
     stream::iter(copies).buffer_unordered(PARALLEL_COPIES).try_collect().await

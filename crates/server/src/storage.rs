@@ -1,6 +1,5 @@
 //! The requests about where a database's history is stored: `gc --purge`, `move --cell` and their part of `info`.
 
-use futures::future::try_join_all;
 use pagefold_access::{Access, Grant};
 use pagefold_protocol::storage::{Copies, Forget, Report, Request};
 use pagefold_protocol::{ProtocolVersion, Refusal};
@@ -9,8 +8,8 @@ use crate::authorization::{allow, denied};
 use crate::manage::let_brief_pins_lapse;
 use crate::node::Node;
 use crate::owner::Owner;
+use crate::refusal;
 use crate::sight::Sight;
-use crate::{members, refusal};
 
 impl Node {
     pub async fn answer_for_storage(
@@ -22,7 +21,11 @@ impl Node {
         let history = owner.history();
         match request {
             Request::Describe => {}
-            Request::Purge(time) => {
+            Request::ForgetStoppedServers if !grant.databases.is_everything() => {
+                return Err(denied("forgetting servers needs a token for all databases, *"));
+            }
+            Request::ForgetStoppedServers => self.forget_stopped_servers().await?,
+            Request::Purge(time) | Request::PurgeRelative(time) => {
                 self.require_upgrade(ProtocolVersion::V5, "gc --purge").await?;
                 history.vouch_for(time);
                 let_brief_pins_lapse(owner).await;
@@ -40,9 +43,13 @@ impl Node {
         let (storage, sight) =
             (history.storage().await.map_err(refusal::of)?, Sight::of(history, &grant.databases));
         let mut copies = None;
-        if let Request::Purge(_) = request {
-            let copies = copies.insert(Copies { homes: storage.homes, ..Copies::default() });
-            for fork in storage.forks {
+        if let Request::Purge(_) | Request::PurgeRelative(_) = request {
+            let servers =
+                self.servers_with_copies().await?.into_iter().filter(|it| *it != self.address).collect();
+            copies = Some(Copies { homes: storage.homes, servers, ..Copies::default() });
+        }
+        if let (Request::Purge(_), Some(copies)) = (request, &mut copies) {
+            for fork in history.relatives().await.map_err(refusal::of)? {
                 match self.catalog.name_of(fork).await {
                     Ok(name)
                         if grant.databases.covers(name.as_str())
@@ -50,13 +57,10 @@ impl Node {
                     {
                         copies.forks.push(name);
                     }
-                    _ => copies.other_forks += 1,
+                    Ok(_) | Err(Refusal::NoDatabase) => copies.other_forks += 1,
+                    Err(refusal) => return Err(refusal),
                 }
             }
-            let groups = self.groups.all();
-            let pools = try_join_all(groups.iter().map(|group| members::all(group))).await?;
-            copies.servers = pools.into_iter().flatten().map(|member| member.address).collect();
-            copies.servers.retain(|address| *address != self.address);
         }
         Ok(Report {
             oldest_bytes: Some(storage.oldest.1).filter(|_| sight.first() <= storage.oldest.0),

@@ -4,7 +4,8 @@
 //! in a folder named after a database is in that cell, and a call about it needs no other. Any other object is put
 //! in the caller's own cell unless that is full, and looked for in all.
 //!
-//! Whatever is put in a cell that is being retired, or deleted there, is put or deleted in its successor too.
+//! Whatever is put in a cell that is being retired, or deleted there, is put or deleted in its successor too. It is also
+//! looked for there, since a server that has been given the new cells uses only the successor.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -15,7 +16,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use pagefold_format::Locator;
 
-use crate::gauge::Closure;
+use crate::gauge::{Closure, MARKS};
 use crate::objects::Objects;
 use crate::pack::{PackEntry, PackError, PackStore};
 use crate::space::Space;
@@ -100,12 +101,19 @@ impl Cells {
         read: impl Fn(&'a Objects) -> BoxFuture<'a, Result<Bytes, PackError>>,
     ) -> Result<Bytes, PackError> {
         let home = self.cell_of(folder_of(name));
-        let (likeliest, others) = match home {
-            Some(cell) => (cell, FIRST..FIRST + 1),
-            None => (self.own, 0..self.cells.len()),
+        let cells: Vec<_> = match home {
+            Some(cell) => match read(self.cells[cell].store()?).await {
+                Err(PackError::Missing(_)) if !is_mark(name) => {
+                    self.after(cell).await?.into_iter().chain((cell != FIRST).then_some(FIRST)).collect()
+                }
+                answer => return answer,
+            },
+            None => {
+                [self.own].into_iter().chain((0..self.cells.len()).filter(|it| *it != self.own)).collect()
+            }
         };
         let mut outcome = PackError::Missing(name.into());
-        for cell in [likeliest].into_iter().chain(others.filter(|cell| *cell != likeliest)) {
+        for cell in cells {
             match async { read(self.cells[cell].store()?).await }.await {
                 Err(PackError::Missing(_)) => {}
                 Err(error) if home.is_none() => outcome = error,
@@ -115,6 +123,20 @@ impl Cells {
         Err(outcome)
     }
 
+    /// A closed cell's successor, and any of that one's.
+    async fn after(&self, cell: usize) -> Result<Vec<usize>, PackError> {
+        let (mut successors, mut last) = (Vec::new(), &self.cells[cell]);
+        while let Some(group) = last.closure.successor(last.store()?).await? {
+            let next = self.cell_of_group(group);
+            if next == cell || successors.contains(&next) {
+                break;
+            }
+            successors.push(next);
+            last = &self.cells[next];
+        }
+        Ok(successors)
+    }
+
     /// Makes a change in one cell and in any successor. It asks for that afterwards, so a change which is not passed on was
     /// complete before the retirement began to copy.
     async fn change<'a>(
@@ -122,10 +144,11 @@ impl Cells {
         cell: usize,
         change: impl Fn(&'a Objects) -> BoxFuture<'a, Result<(), PackError>>,
     ) -> Result<(), PackError> {
-        let cell = &self.cells[cell];
-        change(cell.store()?).await?;
-        let Some(group) = cell.closure.successor(cell.store()?).await? else { return Ok(()) };
-        change(self.cells[self.cell_of_group(group)].store()?).await
+        change(self.cells[cell].store()?).await?;
+        for successor in self.after(cell).await? {
+            change(self.cells[successor].store()?).await?;
+        }
+        Ok(())
     }
 
     /// Puts an object that belongs to no cell.
@@ -156,6 +179,10 @@ impl Cells {
 
 fn folder_of(name: &str) -> &str {
     name.rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
+fn is_mark(name: &str) -> bool {
+    name.split('/').next() == Some(MARKS)
 }
 
 /// Whether there is more than what uploads have left.
@@ -208,7 +235,12 @@ impl PackStore for Cells {
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
         if let Some(cell) = self.cell_of(folder).or((folder == ANNOUNCEMENTS).then_some(self.own)) {
-            let entries = self.cells[cell].store()?.list(folder).await?;
+            let mut entries = self.cells[cell].store()?.list(folder).await?;
+            if folder != ANNOUNCEMENTS && !is_mark(folder) {
+                for successor in self.after(cell).await? {
+                    entries = merged(vec![entries, self.cells[successor].store()?.list(folder).await?]);
+                }
+            }
             // As in `read`. Only a folder of packs, which starts with its id, is ever left behind like that.
             let may_be_older =
                 cell != FIRST && folder.split('/').next().and_then(|it| self.cell_of(it)).is_some();
@@ -249,6 +281,11 @@ impl PackStore for Cells {
 
     fn cell(&self, cell: usize) -> Option<&dyn PackStore> {
         Some(self.cells.get(cell)?.store().ok()?)
+    }
+
+    async fn successors(&self, group: u16) -> Result<Vec<u16>, PackError> {
+        let cells = self.after(self.cell_of_group(group)).await?;
+        Ok(cells.into_iter().filter_map(|cell| self.group_in(cell)).collect())
     }
 
     fn may_be_unmounted(&self) -> bool {

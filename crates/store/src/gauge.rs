@@ -14,6 +14,8 @@ const OBJECT: &str = "space";
 /// A cell that has this object is being retired, and counts as having no room. It has the number of a commit group in
 /// the cell's successor, in decimal.
 pub const CLOSED: &str = "closed";
+/// The folder of the objects by which a cluster knows its pack store. Each is looked for only in its own cell.
+pub const MARKS: &str = "marks";
 /// The objects that speak of their own bucket, and so are never copied to another.
 pub const ABOUT_THE_BUCKET: [&str; 2] = [OBJECT, CLOSED];
 /// How old a server's knowledge of both can be.

@@ -103,6 +103,11 @@ pub trait PackStore: Send + Sync + 'static {
         None
     }
 
+    /// A commit group in each cell to which the changes in this group's are passed on, since that is being retired.
+    async fn successors(&self, _group: u16) -> Result<Vec<u16>, PackError> {
+        Ok(Vec::new())
+    }
+
     /// Which of those has a commit group's packs.
     fn cell_of_group(&self, _group: u16) -> usize {
         0

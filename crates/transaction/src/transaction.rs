@@ -157,6 +157,7 @@ impl Transaction {
                 has_savepoint: false,
                 spared: None,
                 is_settled: false,
+                is_verbatim: false,
             },
             phase,
         }

@@ -15,10 +15,16 @@ pub struct Args {
     /// Remove from packs and disk caches every byte that no kept version has, whatever that costs
     #[arg(long)]
     purge: bool,
+    /// The servers that have been stopped, or silent for an hour, will not return, and their disks are wiped. No purge asks them again
+    #[arg(long, requires = "purge")]
+    forget_stopped_servers: bool,
 }
 
-pub fn run(Args { name, purge: is_purge }: Args) -> anyhow::Result<()> {
+pub fn run(Args { name, purge: is_purge, forget_stopped_servers }: Args) -> anyhow::Result<()> {
     let (admin, collecting) = (admin()?, output::spinner("collecting"));
+    if forget_stopped_servers {
+        admin.forget_stopped_servers(name.as_str())?;
+    }
     let notes =
         if is_purge { purge(&admin, &name)? } else { admin.collect(name.as_str()).map(|()| Vec::new())? };
     let info = admin.info(name.as_str())?;
@@ -43,12 +49,12 @@ fn purge(admin: &Admin, name: &Name) -> anyhow::Result<Vec<String>> {
     }
     // A pack that a fork shares can have later versions than the fork does.
     for fork in &copies.forks {
-        copies.servers.extend(admin.purge_expired(fork.as_str())?.copies.unwrap_or_default().servers);
-        notes.push(format!("Its fork {fork} was purged too, and keeps its own versions."));
+        copies.servers.extend(admin.purge_relative(fork.as_str())?.copies.unwrap_or_default().servers);
+        notes.push(format!("Its relative {fork} was purged too, and keeps its own versions."));
     }
     if copies.other_forks > 0 {
         notes.push(format!(
-            "Forks that are dropped or outside the token's scope, and keep the packs that they share: {}.",
+            "Relatives that are dropped or outside the token's scope, and keep the packs that they share: {}.",
             copies.other_forks
         ));
     }
@@ -56,7 +62,8 @@ fn purge(admin: &Admin, name: &Name) -> anyhow::Result<Vec<String>> {
     copies.servers.dedup();
     ensure!(
         copies.servers.is_empty(),
-        "the packs are purged, but these servers did not answer, and purge their disk caches when they next start, or within a day: {}",
+        "the packs are purged, but these servers did not answer, and purge their disk caches when they next start, or within a day: {}. \
+         If they are gone for good, wipe their disks and add --forget-stopped-servers",
         copies.servers.join(", ")
     );
     Ok(notes)

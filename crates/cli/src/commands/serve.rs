@@ -194,7 +194,11 @@ impl Args {
     fn open_disk_cache(&self) -> Option<Arc<DiskCache>> {
         let is_remote = self.packs.as_ref().is_some_and(|packs| packs.starts_with("s3:"));
         let size = self.disk_cache.map(|size| size.as_u64());
-        size.map_or(is_remote, |size| size > 0).then_some(())?;
+        if !size.map_or(is_remote, |size| size > 0) {
+            // No purge would reach what an earlier run has cached. With no room, it is emptied as it opens.
+            let folder = Some(self.data.join("cache")).filter(|folder| folder.is_dir())?;
+            return DiskCache::open(folder, 0).ok();
+        }
         let opened = DiskCache::open(self.data.join("cache"), size);
         opened.inspect_err(|error| tracing::warn!(%error, "cannot cache packs on the local disk")).ok()
     }

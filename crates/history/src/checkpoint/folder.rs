@@ -340,6 +340,22 @@ impl Folder {
         self.keep_last(store, KEPT).await
     }
 
+    /// Deletes those from before a sequence number, in the cells of `hosts` too. A later one must have been stored.
+    pub(crate) async fn delete_before(
+        &mut self,
+        store: &dyn PackStore,
+        sequence: u64,
+        hosts: &BTreeSet<u16>,
+    ) -> Result<(), Error> {
+        for host in &self.signposts | hosts {
+            self.add(store.list_own(&folder_of(self.id, Some(host))).await?);
+        }
+        for entry in self.entries.iter().filter(|entry| entry.sequence < sequence) {
+            store.delete(&entry.name(self.id)).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn keep_last(&mut self, store: &dyn PackStore, count: usize) -> Result<(), Error> {
         while self.entries.len() > count {
             store.delete(&self.entries[0].name(self.id)).await?;

@@ -99,8 +99,17 @@ impl History {
 
     /// Leaves none of the earlier checkpoints, which may have layers in them.
     pub(crate) async fn replace_checkpoints(&self) -> Result<(), Error> {
-        self.checkpointer.iter().for_each(|checkpointer| *checkpointer.stored.lock() = None);
-        self.checkpoint().await
+        let Some(checkpointer) = &self.checkpointer else { return Ok(()) };
+        let (store, sequence) = (&*self.archive.packs.store, self.manifest().sequence);
+        // Under the lock, or one that is being stored just now could pass for the new one.
+        let storing = checkpointer.folder.lock().await;
+        *checkpointer.stored.lock() = None;
+        drop(storing);
+        self.checkpoint().await?;
+        // A put that was given up may have been carried out after its object's delete.
+        let (mut folder, hosts) =
+            (Folder::list_own(store, self.id).await?, self.manifest().extras.cells.used.clone());
+        folder.delete_before(store, sequence, &hosts).await
     }
 
     /// Lets the pack store tell the commit store as it is now from any earlier copy of it. Call it after a change that

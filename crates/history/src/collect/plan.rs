@@ -27,6 +27,8 @@ pub(crate) struct Occasion {
     pub is_asked: bool,
     /// Whether every expired byte must go, whatever that costs.
     pub is_purge: bool,
+    /// Whether layers are about to be copied to another cell.
+    pub is_moving: bool,
 }
 
 /// A collection of the oldest layers.
@@ -84,9 +86,10 @@ impl History {
 
         let is_new = horizon != manifest.gc_horizon;
         let must = unfinished > 0
-            || occasion.is_purge
-                && (is_new
-                    || layers[bottom].kind == Kind::Base && self.has_excess(&layers[..=bottom]).await?);
+            || occasion.is_purge && is_new
+            || (occasion.is_purge || occasion.is_moving)
+                && layers[bottom].kind == Kind::Base
+                && self.has_excess(&layers[..=bottom]).await?;
         let end = if must {
             ends.first().copied()
         } else {

@@ -42,6 +42,8 @@ const PARALLEL_COPIES: usize = 4;
 const PARALLEL_KEEPS: usize = 12;
 const MOST_ARRIVING_BYTES: usize = 16 << 20;
 const MOST_WAITING: usize = 1024;
+/// A disk that hangs keeps each thread that touches it. So reads get no more than this many, and neither do writes.
+const MOST_THREADS: usize = 64;
 /// Blocks gather for this long, so that not every miss wakes a thread.
 const GATHER: Duration = Duration::from_millis(20);
 /// A disk that takes longer is no better than the pack store.
@@ -75,6 +77,8 @@ pub struct DiskCache {
     misses: Mutex<Misses>,
     copies: Semaphore,
     keeps: Arc<Semaphore>,
+    readers: Arc<Semaphore>,
+    writers: Arc<Semaphore>,
 }
 
 /// Blocks on their way to the disk: each pack's, with their offsets.
@@ -98,15 +102,11 @@ impl DiskCache {
         let mut index = Index::default();
         for entry in fs::read_dir(&folder)? {
             let entry = entry?;
-            let name = entry.file_name().to_string_lossy().replace('+', "/");
-            let (pack, form) =
-                name.strip_suffix(BLOCKS_SUFFIX).map_or((&*name, Form::Whole), |it| (it, Form::Unread));
-            if !pack.ends_with(".pack") {
-                continue;
-            } else if index.get(pack).is_some() {
+            let Some((pack, form)) = copy_in(&entry) else { continue };
+            if index.get(&pack).is_some() {
                 fs::remove_file(entry.path())?;
             } else {
-                index.insert(pack, PackCopy::new(form, entry.metadata()?.len()));
+                index.insert(&pack, PackCopy::new(form, entry.metadata()?.len()));
             }
         }
         let cache = Self {
@@ -120,9 +120,16 @@ impl DiskCache {
             misses: Mutex::default(),
             copies: Semaphore::new(PARALLEL_COPIES),
             keeps: Semaphore::new(PARALLEL_KEEPS).into(),
+            readers: Semaphore::new(MOST_THREADS).into(),
+            writers: Semaphore::new(MOST_THREADS).into(),
         };
         cache.make_room(0);
         Ok(Arc::new(cache))
+    }
+
+    /// Where it is.
+    pub fn folder(&self) -> &std::path::Path {
+        &self.folder
     }
 
     /// How many bytes it may hold at present.
@@ -153,7 +160,10 @@ impl DiskCache {
         let file = (!ranges.is_empty()).then(|| self.file(pack, form))?;
         let found = match copy::read_from_memory(&file, &ranges) {
             Ok(found) => Ok(found),
-            Err(_) => timeout(SLOWEST_READ, offload(move || copy::read(&file, &ranges))).await.ok()?.ok()?,
+            Err(_) => timeout(SLOWEST_READ, on_thread(&self.readers, move || copy::read(&file, &ranges)))
+                .await
+                .ok()?
+                .ok()?,
         };
         // A failure is passed on as damage, so that the copy is made again.
         let mut found = found.unwrap_or_default().into_iter();
@@ -177,18 +187,28 @@ impl DiskCache {
             packs.iter().try_for_each(|pack| {
                 this.wanted.lock().entry(pack.clone()).and_modify(|is_wanted| *is_wanted = false);
                 this.arriving.lock().blocks.retain(|(of, _)| of != pack);
-                this.remove(pack)
+                this.remove(pack)?;
+                // The index has forgotten any file that the disk would not delete.
+                [Form::Whole, Form::Blocks].into_iter().try_for_each(|form| this.remove_file(pack, form))
             })
         })
         .await
     }
 
     /// The packs of which it has something, or is about to.
-    pub(crate) fn packs(&self) -> Vec<String> {
-        let mut packs: Vec<_> = self.wanted.lock().keys().cloned().collect();
-        packs.extend(self.arriving.lock().blocks.iter().map(|(pack, _)| pack.clone()));
-        packs.extend(self.index.lock().packs().cloned());
-        packs
+    pub(crate) async fn packs(self: &Arc<Self>) -> Result<Vec<String>, Error> {
+        self.write(|this| {
+            let mut packs: Vec<_> = this.wanted.lock().keys().cloned().collect();
+            packs.extend(this.arriving.lock().blocks.iter().map(|(pack, _)| pack.clone()));
+            packs.extend(this.index.lock().packs().cloned());
+            if this.folder.try_exists()? {
+                for entry in fs::read_dir(&this.folder)? {
+                    packs.extend(copy_in(&entry?).map(|(pack, _)| pack));
+                }
+            }
+            Ok(packs)
+        })
+        .await
     }
 
     /// Copies a pack that has just been stored, unless the disk is slow or has better uses. The next cold read will
@@ -266,12 +286,12 @@ impl DiskCache {
         (bytes as f64) < capacity as f64 * SPARE_BELOW && bytes + LARGE_PACK <= capacity
     }
 
-    async fn write(
+    async fn write<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&Self) -> io::Result<()> + Send + 'static,
-    ) -> Result<(), Error> {
+        work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
         let this = self.clone();
-        let outcome = offload(move || {
+        let outcome = on_thread(&self.writers, move || {
             let _writing = this.writing.lock();
             work(&this)
         });
@@ -386,11 +406,32 @@ impl DiskCache {
 
     fn remove(&self, pack: &str) -> io::Result<()> {
         let Some(copy) = self.index.lock().remove(pack) else { return Ok(()) };
-        match fs::remove_file(self.file(pack, copy.form)) {
+        self.remove_file(pack, copy.form)
+    }
+
+    fn remove_file(&self, pack: &str, form: Form) -> io::Result<()> {
+        match fs::remove_file(self.file(pack, form)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         }
     }
+}
+
+/// The pack of which a file is a copy, if it is one.
+fn copy_in(file: &fs::DirEntry) -> Option<(String, Form)> {
+    let name = file.file_name().to_string_lossy().replace('+', "/");
+    let (pack, form) =
+        name.strip_suffix(BLOCKS_SUFFIX).map_or((&*name, Form::Whole), |it| (it, Form::Unread));
+    pack.ends_with(".pack").then(|| (pack.into(), form))
+}
+
+/// Does blocking work, which keeps one of `threads` even if nobody waits for it any more.
+async fn on_thread<T: Send + 'static>(
+    threads: &Arc<Semaphore>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
+    let permit = threads.clone().acquire_owned().await;
+    Ok(offload(move || (work(), permit).0).await?)
 }
 
 /// A whole pack that is to be copied. There is one at most for each.

@@ -41,7 +41,7 @@ async fn blocks_that_are_reused_outlast_the_rest_of_their_packs_and_a_restart() 
 
     let cache = DiskCache::open(folder.path().into(), 1 << 20).unwrap();
     assert!(is_hit(&cache, 7, 0).await);
-    cache.forget(cache.packs()).await.unwrap();
+    cache.forget(cache.packs().await.unwrap()).await.unwrap();
     assert_eq!(bytes_in(&folder), 0);
 }
 
@@ -50,7 +50,7 @@ async fn a_block_that_was_on_its_way_is_forgotten_too() {
     let folder = tempfile::tempdir().unwrap();
     let cache = DiskCache::open(folder.path().into(), 1 << 20).unwrap();
     cache.offer("a/0.pack".into(), vec![(8, content(0, 0))], &(Arc::new(Objects::memory()) as _));
-    cache.forget(cache.packs()).await.unwrap();
+    cache.forget(cache.packs().await.unwrap()).await.unwrap();
     sleep(2 * GATHER).await;
     assert_eq!(bytes_in(&folder), 0);
 }

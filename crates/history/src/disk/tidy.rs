@@ -13,11 +13,16 @@ const COMPARE_EVERY: Duration = Duration::from_secs(24 * 3600);
 const COMPARE_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 impl Archive {
+    /// The folder of the disk cache, if there is one.
+    pub fn cache_folder(&self) -> Option<&std::path::Path> {
+        self.options.disk.as_ref().map(|disk| disk.folder())
+    }
+
     /// Deletes what the disk cache has of packs that no longer exist: those that `homes` wrote, or else all.
     pub async fn forget_deleted_packs(&self, homes: Option<&[DatabaseId]>) -> Result<(), Error> {
         let Some(disk) = &self.options.disk else { return Ok(()) };
         let mut folders = BTreeMap::<String, BTreeSet<String>>::new();
-        for pack in disk.packs() {
+        for pack in disk.packs().await? {
             folders.entry(pack.rsplitn(3, '/').last().unwrap_or_default().into()).or_default().insert(pack);
         }
         if let Some(homes) = homes {

@@ -49,6 +49,9 @@ impl Profile {
             Usage => BROWSE,
             // It starts no earlier than the token's sight does.
             Feed(_) => Self { bytes: inquiry::feed::BYTES, needs_the_present: true, ..CHORE },
+            Storage(storage::Request::PurgeRelative(_) | storage::Request::ForgetStoppedServers) => {
+                ADMINISTER
+            }
             Storage(storage::Request::Describe) => BROWSE,
             Storage(storage::Request::Purge(_) | storage::Request::MoveToCell(_)) => ADMINISTER,
             Fork { at, .. } => Self { reads: *at, ..ADMINISTER },

@@ -10,15 +10,21 @@ use pagefold_format::zeroing::unclean_ends;
 use super::Plan;
 use crate::{Context, Error, Transaction};
 
+impl Transaction {
+    /// Has it stay the same as its original, byte for byte, as an import or a restore does.
+    pub fn write_verbatim(&mut self) {
+        self.file.is_verbatim = true;
+    }
+}
+
 impl Plan {
-    /// Its pages must have their last numbers. An import or a restore stays the same as its original, byte for byte.
+    /// Its pages must have their last numbers.
     pub(super) fn find_unclean_ends(
         &mut self,
         transaction: &mut Transaction,
         context: &mut dyn Context,
     ) -> Result<(), Error> {
-        if self.footprint.opaque || self.footprint.reshapes || transaction.file.snapshot.shape.page_count == 0
-        {
+        if self.footprint.opaque || transaction.file.is_verbatim {
             return Ok(());
         }
         let (mut unvisited, mut ends) = (self.written.clone(), Vec::new());

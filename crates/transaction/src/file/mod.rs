@@ -37,6 +37,8 @@ pub struct FileState {
     pub(crate) spared: Option<Box<spared::Spared>>,
     /// Whether its commit has been planned, or it has been rolled back.
     pub(crate) is_settled: bool,
+    /// Whether its pages are to be stored with even their unused bytes.
+    pub(crate) is_verbatim: bool,
 }
 
 /// What the code for trees gets its pages from.

@@ -171,13 +171,14 @@ pub fn copy(
     announce(&Admin::new(client.clone()), name)?;
 
     let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
-    let mut db = Connection::open(client, target)?;
+    let mut db = Connection::open(client.clone(), target)?;
     db.set_note(note);
     db.begin(Purpose::Bulk, &mut busy_handler())?;
     // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
     let is_empty = db.read(&mut page, 0, &mut busy_handler())? == 0;
     ensure!(is_empty, "{name} exists already; choose another name, or `pagefold drop {name}` first");
     db.begin_write()?;
+    db.write_as_copy(&pagefold_client::Admin::new(client), name.as_str())?;
 
     for offset in (0..source.shape.file_size()).step_by(page.len()) {
         file.read_exact_at(&mut page, offset)?;
