@@ -10,7 +10,7 @@ fn meet_a_busy_read(db: &Connection, other: &Connection) {
     let mut cursor = query.query([]).unwrap();
     cursor.next().unwrap();
     other.run("UPDATE stock SET n = n + 1");
-    db.run("UPDATE todo SET done = done + 1 WHERE id = 1");
+    db.run("BEGIN; UPDATE todo SET done = done + 1 WHERE id = 1; COMMIT");
     assert!(is_busy(&db.query_row("SELECT n FROM stock", [], |_| Ok(())).unwrap_err()));
 }
 
