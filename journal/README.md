@@ -121,6 +121,10 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Upgrading without stopping](upgrades.md)
 - [Validation: strict snapshots, and new pages renumbered at commit](validation.md)
 - [Waiting costs nothing, and an outage stays where it is](waiting.md)
+- [Checking the new features under faults](checking-features.md)
+- [Why a lost leader's databases waited for Ceph](cold-after-election.md)
+- [Old data, the packages and the manual, tried as a user would](old-data-and-packages.md)
+- [What was kept of the work after 5645dc8](unlanded-work.md)
 
 ## Bugs
 
@@ -444,3 +448,115 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [Beside a migration, a write to an attached database starved, and others were busy early](bugs/write-beside-migration-starves.md)
 - [A long file of free pages hung `verify --all`](bugs/writer-hangs-verify-all.md)
 - [A writer could make `verify` report damage](bugs/writer-makes-verify-report-damage.md)
+- [A group that was added to a source had no record of its follower](bugs/added-group-misses-the-ties.md)
+- [Django's `atomic()` succeeded with nothing saved](bugs/atomic-hides-failed-undo.md)
+- [A backup that went on after a promotion gave back the old region's state](bugs/backup-after-promotion-gives-old-state.md)
+- [A backup lacked a database that was renamed during the run](bugs/backup-misses-renamed-database.md)
+- [A backup succeeded with nothing just after a loss of the commit store](bugs/backup-passes-over-lost-databases.md)
+- [SQLAlchemy's older objects were refused in the wrong places](bugs/bulk-save-overwrites-winner.md)
+- [`transaction(fn)` was busy after it had committed](bugs/busy-hook-hides-commit.md)
+- [A child with its parent's process id took a sibling's commit for its own](bugs/child-with-parents-pid-takes-commit.md)
+- [The fork in which rows are cleared was in another scope](bugs/clearing-fork-is-in-another-scope.md)
+- [A commit gave up after 8 seconds of an outage, whatever its timeout](bugs/commit-gives-up-early-in-outage.md)
+- [A commit with an unknown outcome was saved after the application had looked for it](bugs/commit-lands-after-look.md)
+- [Sound packs read as damaged behind a gateway that compresses](bugs/compressing-gateway-reads-as-damaged.md)
+- [The console showed and saved misleading answers](bugs/console-misleads.md)
+- [A copy of etcd behind a proxy passed for its original](bugs/copy-behind-proxy-deletes-packs.md)
+- [Beside an open cursor, a connection kept pages that its commit's version does not have](bugs/cursor-keeps-unproved-pages.md)
+- [`dbshell` worked in memory when it could not open the database](bugs/dbshell-runs-in-memory.md)
+- [With `DEBUG`, Django turned a conflict into "interrupted"](bugs/debug-log-hides-busy-error.md)
+- [A deferred `BEGIN IMMEDIATE` hid an outage, and let a backup in](bugs/deferred-begin-opens-nothing.md)
+- [A sequence that was deleted by hand was merged as no serial run would have it](bugs/deleted-sequence-is-merged.md)
+- [A disk of another etcd group counted as the member's own](bugs/disks-of-another-group-counted.md)
+- [A management command was left half done](bugs/django-command-is-left-half-done.md)
+- [A drop ended the feed on a follower](bugs/drop-ends-feed-on-follower.md)
+- [`follow` copied an erased database back](bugs/erased-database-returns-to-follower.md)
+- [An export opened a private file to everyone](bugs/export-opens-private-file.md)
+- [A recovery that had failed blocked every planned promotion](bugs/failed-recovery-blocks-promotion.md)
+- [The feed took an application's table for a full-text index](bugs/feed-leaves-out-own-table.md)
+- [The feed mistook one break in a history for another](bugs/feed-mistakes-breaks.md)
+- [The backup of a fenced source claimed times after the promotion](bugs/fenced-source-backup-claims-later-times.md)
+- [A fenced source dropped a database that it could not open](bugs/fenced-source-drops-unopened.md)
+- [The backup of a follower succeeded without acknowledged commits](bugs/follower-backup-lacks-commits.md)
+- [A follower collected history that its source held](bugs/follower-collects-held-history.md)
+- [`follow` dropped the only copy of a database that the source had lost](bugs/follower-drops-what-source-lost.md)
+- [A fork or a copy of a template gave a new tenant deleted rows](bugs/fork-gives-tenant-deleted-rows.md)
+- [A standby that was frozen for seconds served an old copy of etcd](bugs/frozen-standby-serves-old-copy.md)
+- [`transaction(fn)` returned a value though nothing was saved](bugs/function-returns-after-rollback.md)
+- [`transaction` returned with only the second half saved](bugs/half-a-function-is-reported-saved.md)
+- [A half-made change of monitors cost a sound one its store or its vote](bugs/half-made-changes-of-monitors.md)
+- [An interrupted `COMMIT` hung, or failed the next query](bugs/interrupted-commit.md)
+- [A job outside `run` wrote a local file in the place of one that was named in full](bugs/job-writes-named-file-locally.md)
+- [Keys in a bucket's URL turned its encryption off](bugs/keys-in-url-drop-encryption.md)
+- [A forced promotion lost a database whose copy was being replaced](bugs/killed-follow-loses-database-at-promotion.md)
+- [Knex confirmed a commit that had lost](bugs/knex-commit-loses-in-silence.md)
+- [A transaction of Knex's that had lost went back into the pool](bugs/knex-loser-stays-in-the-pool.md)
+- [Four losses in which SQLite gives the extension no say](bugs/known-losses-that-sqlite-hides.md)
+- [The lag left out dropped databases that were still to be copied](bugs/lag-ignores-dropped-databases.md)
+- [etcd disks that were mounted late were erased](bugs/late-mounted-disks-were-erased.md)
+- [A request that was read late lifted a fence](bugs/late-request-lifts-fence.md)
+- [A lock ended before its commit was durable](bugs/lock-ends-before-commit-is-durable.md)
+- [A program that looked for a file in an outage could not be stopped](bugs/look-in-outage-ignores-stop.md)
+- [A loop that wrote as it read a cursor was left half done](bugs/loop-is-left-half-done.md)
+- [`migrate` misread or refused ordinary folders](bugs/migrate-doubts-ordinary-folders.md)
+- [`migrate` filled a tenant whose copy was unfinished](bugs/migrate-fills-unfinished-tenant.md)
+- [`migrate` forgot the steps whose files were deleted](bugs/migrate-forgets-deleted-steps.md)
+- [`migrate` guessed at other tools' folders](bugs/migrate-guesses-at-folders.md)
+- [A migration that altered a table and dropped it unseen was not checked](bugs/migration-drops-altered-table.md)
+- [A retired checkpoint passed for one that was missing](bugs/missing-checkpoint-gives-old-state.md)
+- [A monitor that had been back for a moment was not waited for](bugs/monitor-that-was-back-keeps-a-permit.md)
+- [A move of 2 MB was refused with gigabytes free](bugs/move-needs-a-tenth-of-the-disk.md)
+- [`blame` and `diff` invented changes when a table got another key](bugs/new-key-invents-changes.md)
+- [The package for Node threw errors where nothing could catch them](bugs/node-errors-reach-no-handler.md)
+- [The package for Node misjudged sockets, web streams and a migration's own `COMMIT`](bugs/node-misjudges-streams-and-commits.md)
+- [Node repeated a function that had saved something elsewhere](bugs/node-repeats-committed-function.md)
+- [Under `run` a note could be emptied](bugs/note-is-emptied-by-descriptor.md)
+- ["Now" went by the caller's clock](bugs/now-is-the-callers.md)
+- [An extension of version 4 was told to try a fenced source again](bugs/old-extension-is-busy-at-fence.md)
+- [An older SQLAlchemy object gave a function's queries old data](bugs/older-object-answers-queries.md)
+- [One tenant's view hung the query of all](bugs/one-tenant-hangs-query.md)
+- [An online index missed rows that had moved from one table to another](bugs/online-index-misses-moved-rows.md)
+- [An outage counted twice against a waiting writer's timeout](bugs/outage-counts-twice.md)
+- [An overruled date judged tokens and dated new databases](bugs/overruled-date-judges-tokens.md)
+- [The owner applied a change to whatever content its page had](bugs/owner-applies-change-to-other-content.md)
+- [A cluster's own pack store was read as a backup](bugs/pack-store-taken-for-backup.md)
+- [A paused source acknowledged a commit after a forced promotion](bugs/paused-source-acknowledges-after-promotion.md)
+- [PHP could never begin again after a late `ROLLBACK`](bugs/pdo-is-stuck-after-late-rollback.md)
+- [A paused `promote` missed that its fence had been lifted](bugs/promote-misses-lifted-fence.md)
+- [A dropped copy answered for times that it had never heard of](bugs/promoted-copy-answers-past-its-end.md)
+- [`query` altered its answers](bugs/query-alters-answers.md)
+- [A follower took writes after a recovery in place](bugs/recovered-follower-takes-writes.md)
+- [A source that was recovered in place could not be followed again](bugs/recovered-source-cannot-be-followed.md)
+- [A fenced source took writes after a recovery in place](bugs/recovered-source-takes-writes.md)
+- [`recover --from` took an empty pack store, and repaired nothing](bugs/recovery-takes-empty-store.md)
+- [A Node function that was refused for awaiting saved its second half](bugs/refused-function-goes-on-writing.md)
+- [A repair passed over a dropped database that no checkpoint described](bugs/repair-passes-over-dropped-database.md)
+- [Preparing a repeat changed what other threads were using](bugs/repeat-changes-shared-objects.md)
+- [A repeat did not start from the first call's inputs](bugs/repeat-has-other-inputs.md)
+- [A repeated `drop --forever` destroyed an earlier database of that name](bugs/repeated-erasure-destroys-other-database.md)
+- [A repeated `undrop --replace` brought back what it had replaced](bugs/repeated-undrop-brings-back-stand-in.md)
+- [A retired voter took commits along](bugs/retired-voter-takes-commits-along.md)
+- [A server joined another cluster's etcd at a reused address](bugs/reused-etcd-address-takes-server.md)
+- [A `ROLLBACK` succeeded though a write before it was saved](bugs/rollback-succeeds-after-saved-write.md)
+- [Django confirmed orders that a busy `ROLLBACK TO` had undone](bugs/rollback-to-is-busy.md)
+- [`blame` and `diff` guessed at rows across a change of key](bugs/rows-guessed-across-a-change-of-key.md)
+- [A script that looked for its file before it called `run` set the database up again](bugs/script-looks-before-run.md)
+- [A script's attachments reached past its transaction](bugs/script-reaches-past-its-transaction.md)
+- [Silent replicas confirmed that a key was absent](bugs/silent-replicas-confirm-absence.md)
+- [A commit never got through a slow tunnel](bugs/slow-tunnel-never-commits.md)
+- [A snapshot moved under a leaf that its transaction had changed](bugs/snapshot-moves-under-changed-leaf.md)
+- [A large update got an I/O error at every try](bugs/spilled-journal-ends-short.md)
+- [A stopped feed repeated its lines](bugs/stop-signal-repeats-lines.md)
+- [A store without its first pages proved no commit](bugs/store-without-first-pages-proves-nothing.md)
+- [Once `temp` was open, `BEGIN IMMEDIATE` went by pages](bugs/temp-ends-rows.md)
+- [A time lost its fraction, or its zone](bugs/time-loses-its-fraction.md)
+- [Tools called sound files damaged](bugs/tools-misjudge-files.md)
+- [A listing that was cut short emptied a backup](bugs/truncated-listing-empties-backup.md)
+- [Two backups of a follower each deleted the checkpoint that the other kept](bugs/two-backups-delete-both-checkpoints.md)
+- [A holder that had lost the lock worked on beside the next](bugs/two-holders-of-the-lock.md)
+- [`undrop` after a promotion took an earlier tenant's database](bugs/undrop-after-promotion-takes-erased.md)
+- [A transaction's name was ignored just after a trace callback was set](bugs/unheard-begin-loses-name.md)
+- [An unheard `COMMIT` succeeded with nothing saved](bugs/unheard-commit-saves-nothing.md)
+- [A query read the past after an unheard rollback by a temporary R-tree](bugs/unheard-rollback-keeps-snapshot.md)
+- [A mark that could not be read counted as none](bugs/unreadable-mark-founds-group-anew.md)
+- [A `follow` that waited for its source through a promotion never fenced it](bugs/waiting-follow-never-fences.md)
