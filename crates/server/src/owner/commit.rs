@@ -217,7 +217,7 @@ impl Batch {
             if let Fate::Refused(reason) = fate {
                 // Only to those who sent the commits. To one who asks after a commit, a refusal says nothing.
                 let senders = state.unsaved.receipts.drain(..).filter_map(|it| it.askers.into_iter().next());
-                let refusal = Refusal::Later(format!("nothing was saved: {reason}"));
+                let refusal = Refusal::Unavailable(format!("nothing was saved: {reason}"));
                 senders.for_each(|(reply, _)| reply.refuse(refusal.clone()));
             }
             owner.stop_locked(&mut state);
