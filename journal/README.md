@@ -560,3 +560,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [A query read the past after an unheard rollback by a temporary R-tree](bugs/unheard-rollback-keeps-snapshot.md)
 - [A mark that could not be read counted as none](bugs/unreadable-mark-founds-group-anew.md)
 - [A `follow` that waited for its source through a promotion never fenced it](bugs/waiting-follow-never-fences.md)
+- [With `journal_mode=OFF`, half of a failed statement was committed](bugs/journal-off-commits-half-a-statement.md)
+- [An erasure succeeded and left the row](bugs/purge-succeeds-without-proof.md)
+- [A retirement wrote into bare mount points, and cells needed each other](bugs/retirement-passes-over-marks.md)
+- [Pragmas answered from a page 1 that no version has](bugs/schema-version-meets-skew.md)
