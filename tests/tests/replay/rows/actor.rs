@@ -260,11 +260,23 @@ impl<'a> Actor<'a> {
             return Some(());
         }
         let is_rolled_back = answer.error == Some(ffi::SQLITE_INTERRUPT) && !answer.is_in_transaction;
+        let error = answer.error;
+        // As for any other write: see `note`.
+        if self.stage.has_false_hints && error == Some(ffi::SQLITE_READONLY) && answer.is_in_transaction {
+            self.counts.add("writes that were refused unheard", 1);
+            return None;
+        }
+        // `ROLLBACK TO` succeeds in a transaction that has lost, and leaves that for the next write to meet.
+        let follows_rollback = self.steps.iter().any(|step| {
+            step.answer.error.is_none()
+                && matches!(&step.operation, Operation::Run(query) if query.sql.starts_with("ROLLBACK TO"))
+        });
         let is_forbidden =
             answer.error == Some(ffi::SQLITE_READONLY) && self.with_hidden_failure(session, answer).is_busy();
         assert!(
-            self.may_have_failed_unseen() && (is_rolled_back || is_forbidden),
-            "a local write has failed"
+            self.may_have_failed_unseen() && (is_rolled_back || is_forbidden)
+                || follows_rollback && is_rolled_back,
+            "a local write has failed with {error:?}"
         );
         None
     }
