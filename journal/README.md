@@ -125,6 +125,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Why a lost leader's databases waited for Ceph](cold-after-election.md)
 - [Old data, the packages and the manual, tried as a user would](old-data-and-packages.md)
 - [What was kept of the work after 5645dc8](unlanded-work.md)
+- [Fixing the bugs of 5645dc8: what was checked](correctness-round.md)
 
 ## Bugs
 
