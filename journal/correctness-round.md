@@ -40,4 +40,20 @@ No independent test has seen the changes to purges and retirements, the second c
 Our first guess for that last one, a busy error after `ROLLBACK TO`, was shown to be impossible by an independent reading. It named `SQLITE_READONLY` after a dropped hint, which the replay accepts of every other write,
 and an interruption after `ROLLBACK TO`. The test now takes those two, and prints any other. We left out a check of the error's text that it also proposed. **The cause was not reproduced.**
 
-Several reproductions no longer reach their fault, since another fix takes their set-up away. Those of `schema_version` and of Knex's foreign keys have tests in the suite.
+Two reproductions did not reach their fault in the last run: those of `schema_version` and of Knex's foreign keys. Both have tests in the suite.
+
+Of the 128 reproductions for 5645dc8, 109 pass on a debug build of 8fbd8e9a, 17 still show, and those two are unclear.
+
+## What the fixes cost
+
+Release builds of 5645dc8 and 8fbd8e9a took turns on an idle machine of 32 cores, with packs in a folder. Every answer was checked, and was right.
+
+| `pagefold bench … --seconds 8 --warmup 2` | 5645dc8 | 8fbd8e9a |
+| --- | --- | --- |
+| `hot --processes 1`, commits a second | 398, 447, 420 | 379, 370, 444 |
+| `hot --processes 200` | 9,084, 8,365, 8,952 | 8,174, 8,480, 8,616 |
+| its round trips for each commit | 3.8 | 4.5 |
+| `fleet --databases 40 --mb 5 --rate 4000`, transactions a second | 3,897, 3,870, 3,810 | 3,919, 3,868, 3,872 |
+| its writes' p99, in ms | 16.5, 17.2, 16.1 | 17.7, 15.5, 15.9 |
+
+The medians of `hot` are 10% and 5% lower, though the ranges overlap. The extra round trip is presumably that of `BEGIN IMMEDIATE`. No fix was measured by itself.
