@@ -6,6 +6,7 @@ use pagefold_protocol::At;
 
 use super::Owner;
 use super::holders::Holder;
+use super::old_writers;
 use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
 use crate::caller::Caller;
@@ -74,7 +75,10 @@ impl Owner {
                 self.lock(pagefold_sequencer::Request::LockFor(roots), waiter)
             }
             Turn::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
-            Turn::Protect(wanted) => {
+            Turn::Protect(mut wanted) => {
+                if old_writers::is_old(reply.version) {
+                    old_writers::keep_exact_view_in_place(&mut wanted);
+                }
                 let (known, waiter) =
                     (wanted.seen.max(Some(wanted.snapshot)), Waiter::new(caller, reply, wanted.seen));
                 self.submit_unless_behind(
@@ -97,7 +101,8 @@ impl Owner {
                 self.later(reply, async move |owner| owner.set_aside(caller, limits, wanted).await)
             }
             CommitStep::Changed(from, to) => {
-                self.later(reply, async move |owner| owner.changed(from, to).await)
+                let client = reply.version;
+                self.later(reply, async move |owner| owner.changed(from, to, client).await)
             }
             CommitStep::Stage { batch, bases, is_new } => {
                 let charge = reply.charge.take().expect("a batch is always charged");

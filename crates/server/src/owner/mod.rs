@@ -13,6 +13,7 @@ mod holders;
 mod kept;
 mod lapses;
 mod lock_recovery;
+mod old_writers;
 mod older_changes;
 mod prepare;
 mod progress;
