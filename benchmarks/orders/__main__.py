@@ -5,6 +5,7 @@ The figures have the names that `pagefold bench` gives them. The exit status is 
 """
 
 import argparse
+import functools
 import gc
 import importlib
 import json
@@ -28,8 +29,8 @@ def parse_options():
     parser = argparse.ArgumentParser("scripts/bench-orders", description=__doc__)
     parser.add_argument("orm", choices=["django", "sqlalchemy"])
     parser.add_argument("--on", default="cluster", help="a new `cluster` or `server`, a local `file`, or a URL")
-    ways = "`transaction(fn)`, plain transactions in a process with the `middleware`, or those and a `loop` of its own"
-    parser.add_argument("--through", choices=["transaction", "middleware", "loop"], default="transaction", help=ways)
+    ways = "a `repeatable` function, one under `transaction`'s lock, plain transactions and the `middleware`, or those and a `loop`"
+    parser.add_argument("--through", choices=["repeatable", "transaction", "middleware", "loop"], default="repeatable", help=ways)
     parser.add_argument("--ids", choices=["exact", "ordered", "declared", "loose"], default="exact")
     parser.add_argument("--processes", type=int, default=200)
     parser.add_argument("--products", type=int, default=50_000, help="how many there are to choose from, uniformly")
@@ -53,7 +54,8 @@ def run_writers(shop, options, server_pids):
 
     if options.through == "middleware":
         shop.use_middleware()
-    place_order = shop.place_through_function if options.through == "transaction" else shop.place
+    through_function = functools.partial(shop.place_through_function, repeatable=options.through == "repeatable")
+    place_order = through_function if options.through in ("repeatable", "transaction") else shop.place
 
     def write(pipe):
         pipe.send(Writer(place_order, options.products, *pipe.recv()).run())

@@ -58,8 +58,8 @@ class Shop:
         with transaction.atomic():
             return self.order(request, before_commit)
 
-    def place_through_function(self, request, before_commit):
-        return pagefold.django.transaction(lambda: self.order(request, before_commit))
+    def place_through_function(self, request, before_commit, repeatable):
+        return pagefold.django.transaction(lambda: self.order(request, before_commit), repeatable=repeatable)
 
     def order(self, request, before_commit):
         order = Order.objects.create(reference=request.reference, customer=request.customer)

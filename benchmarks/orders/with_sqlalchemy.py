@@ -57,8 +57,8 @@ class Shop:
         with self.sessions.begin() as session:
             return self.order(session, request, before_commit)
 
-    def place_through_function(self, request, before_commit):
-        return pagefold.sqlalchemy.transaction(self.sessions, lambda session: self.order(session, request, before_commit))
+    def place_through_function(self, request, before_commit, **options):
+        return pagefold.sqlalchemy.transaction(self.sessions, lambda it: self.order(it, request, before_commit), **options)
 
     def order(self, session, request, before_commit):
         order = Order(reference=request.reference, customer=request.customer)

@@ -52,7 +52,7 @@ function work({ kind, resource, customer, day, nights, note }) {
 
 const plainly = db.transaction(work);
 /** @type {(request: Request) => number | Promise<number>} A package that has no `transaction` repeats with `retry`. */
-const write = Object.hasOwn(pagefold, "transaction") ? (it) => pagefold.transaction(db, () => work(it)) : pagefold.retry(plainly.immediate);
+const write = Object.hasOwn(pagefold, "transaction") ? (it) => pagefold.transaction(db, () => work(it), { repeatable: true }) : pagefold.retry(plainly.immediate);
 
 async function main() {
   /** @type {Request[]} */

@@ -70,4 +70,4 @@ def connect(_: str) -> Callable[[Request], int]:
     if not hasattr(pagefold.django, "transaction"):
         retried = pagefold.retry(plainly)
         return lambda request: retried(request) if request.writes else plainly(request)
-    return lambda request: pagefold.django.transaction(partial(work, request)) if request.writes else plainly(request)
+    return lambda it: pagefold.django.transaction(partial(work, it), repeatable=True) if it.writes else plainly(it)

@@ -55,4 +55,4 @@ def connect(name: str) -> Callable[[Request], int]:
     import pagefold
 
     db = pagefold.connect(name)
-    return lambda request: pagefold.transaction(db, lambda: work(db, request)) if request.writes else plainly(request)
+    return lambda it: pagefold.transaction(db, lambda: work(db, it), repeatable=True) if it.writes else plainly(it)

@@ -65,4 +65,4 @@ def connect(_: str) -> Callable[[Request], int]:
     if not hasattr(pagefold.sqlalchemy, "transaction"):
         retried = pagefold.retry(plainly)
         return lambda it: retried(it) if it.writes else plainly(it)
-    return lambda it: pagefold.sqlalchemy.transaction(sessions, partial(work, it)) if it.writes else plainly(it)
+    return lambda it: pagefold.sqlalchemy.transaction(sessions, partial(work, it), repeatable=True) if it.writes else plainly(it)

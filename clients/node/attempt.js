@@ -1,28 +1,45 @@
-// One call of a transaction's function. It is repeated only if a rollback undoes all that it has done.
+// One call of a transaction's function. Only a repeatable one has a second, and only if it has saved nothing elsewhere.
 
 const { AsyncLocalStorage } = require("node:async_hooks");
-const { EventEmitter } = require("node:events");
 const path = require("node:path");
-const { Readable } = require("node:stream");
 const { busy } = require("./errors");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
- * @typedef {{ db?: Database, refusal?: Error, isOnStack?: boolean, hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
+ * @typedef {{ db?: Database, refusal?: Error, isOnStack?: boolean, outer?: Attempt, isRepeatable: boolean, hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
  */
 
 const NEEDS_LOCK = "the transaction must begin again under the lock";
 
 /** @type {AsyncLocalStorage<Attempt>} */
 const attempts = new AsyncLocalStorage();
-/** @type {WeakMap<object, Attempt>} */
-const makers = new WeakMap();
-/** @type {WeakMap<object, Attempt>} */
-const readers = new WeakMap();
-let isWatchingStreams = false;
+
+/**
+ * Says whether the lock gives way to this thread's writes on other connections, which could only wait for it in vain.
+ * @param {Database} db
+ * @param {boolean} isOffered
+ */
+function offerLock(db, isOffered) {
+  try {
+    // It acts as it is prepared.
+    db.prepare(`PRAGMA pagefold_offer_lock${isOffered ? "" : " = off"}`);
+  } catch {
+    // The extension is older than the package, or the connection is in the middle of a statement.
+  }
+}
+
+/**
+ * Whether the running code was started by that call, which may be awaiting it.
+ * @param {Attempt} attempt
+ */
+function isInside(attempt) {
+  for (let it = attempts.getStore(); it; it = it.outer) if (it === attempt) return true;
+  return false;
+}
 
 function noteEffects() {
   const attempt = attempts.getStore();
+  if (attempt?.db) offerLock(attempt.db, false);
   if (!attempt || attempt.hasEffects) return;
   attempt.needsLock = !attempt.hasLock;
   if (attempt.needsLock) throw busy(NEEDS_LOCK);
@@ -45,47 +62,4 @@ function noteWrite(file, db) {
   else noteEffects();
 }
 
-/**
- * Has `listener` called after each call of a method, with its object and its result.
- * @param {any} owner
- * @param {string | symbol} name
- * @param {(attempt: Attempt, object: object, result: unknown) => unknown} listener
- */
-function inAttemptsAfter(owner, name, listener) {
-  const method = owner[name];
-  owner[name] = function (/** @type {unknown[]} */ ...args) {
-    const [attempt, result] = [attempts.getStore(), method.apply(this, args)];
-    if (attempt && makers.get(this) !== attempt) listener(attempt, this, result);
-    return result;
-  };
-}
-
-/**
- * Nothing tells who has made a web stream. So a repeat fails as it comes to one that a lost call, with its deadline, has read.
- * @param {Attempt} attempt
- * @param {object} stream
- */
-function noteWebRead(attempt, stream) {
-  const earlier = readers.get(stream);
-  if (earlier !== attempt && earlier?.deadline === attempt.deadline) {
-    Object.assign(attempt, { hasEffects: true, needsLock: true });
-    throw busy("the transaction has lost a conflict, and its stream can't be read again");
-  }
-  readers.set(stream, attempt);
-}
-
-/** A repeat would find a stream used up, unless the function makes it. Node has no hook for this. */
-function watchStreams() {
-  if (isWatchingStreams) return;
-  isWatchingStreams = true;
-  inAttemptsAfter(EventEmitter, "init", (attempt, emitter) => makers.set(emitter, attempt));
-  // An iterator has read nothing as it is made, so the function can still begin again.
-  for (const name of [Symbol.asyncIterator, "iterator"]) inAttemptsAfter(Readable.prototype, name, noteEffects);
-  for (const name of [Symbol.asyncIterator, "values", "getReader"]) inAttemptsAfter(ReadableStream.prototype, name, noteWebRead);
-  for (const name of ["read", "resume"]) {
-    // HTTP's sockets outlast their messages, each of which is a stream of its own.
-    inAttemptsAfter(Readable.prototype, name, (attempt, stream, result) => (attempt.hasEffects ||= result !== null && !("_httpMessage" in stream)));
-  }
-}
-
-module.exports = { NEEDS_LOCK, attempts, noteEffects, noteWrite, watchStreams };
+module.exports = { NEEDS_LOCK, attempts, isInside, noteEffects, noteWrite, offerLock };

@@ -14,6 +14,7 @@ const { mayBeTypeORMs, watchTypeORM } = require("./typeorm");
  * @property {boolean} mayAwait It was begun by a statement of the program's or of an ORM, and not by `db.transaction`.
  * @property {boolean} mayMakeWay It has only read, and has not asked for the lock.
  * @property {boolean} isConcurrent
+ * @property {import("./attempt").Attempt} [attempt] The call of a function that it is for.
  * @property {number} began
  * @property {boolean} [isAbandoned] Its request has failed with a busy error, and it is about to be rolled back.
  * @property {Beginning | undefined} beginning It has one if it would be lost in a conflict, unless we see to the lock.
@@ -263,4 +264,4 @@ Object.assign(Database.prototype, {
  */
 const beginAlone = (db, sql) => watch(db, sql, false, () => exec.call(db, sql));
 
-module.exports = { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions, turns };
+module.exports = { BEGIN_CONCURRENT, NO_WRITE, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions, turns };

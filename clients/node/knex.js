@@ -3,7 +3,8 @@
 
 const { EventEmitter } = require("node:events");
 const Database = require("better-sqlite3");
-const { enclosed, isPagefold } = require("./driver");
+const { isInside } = require("./attempt");
+const { NO_WRITE, enclosed, isPagefold, nextEnd, transactions } = require("./driver");
 const { codeOf } = require("./errors");
 
 /**
@@ -13,6 +14,10 @@ const { codeOf } = require("./errors");
 
 // How Knex marks the statements that end a transaction, nested or not.
 const [COMMITS, ROLLS_BACK] = [1, 2];
+const BEGINS_OR_COMMITS = /^\s*(BEGIN|COMMIT)\b/i;
+
+/** @type {WeakSet<object>} */
+const patient = new WeakSet();
 
 /**
  * Why a transaction could not begin or commit.
@@ -118,4 +123,29 @@ function watchKnex() {
   });
 }
 
-module.exports = { watchKnex };
+/**
+ * Whether a function of another request's has the lock, and is awaiting something.
+ * @param {Database.Database} db
+ */
+const isBehindFunction = (db) =>
+  !transactions().get(db)?.attempt?.hasLock &&
+  [...transactions()].some(([other, { attempt }]) => other !== db && other.name === db.name && attempt?.hasLock && !isInside(attempt));
+
+/**
+ * Has Knex's other connections await such a function before they write, for their busy timeout. It would else lose its lock to them.
+ * @param {{ _query(db: Database.Database, query: { sql: string }): Promise<unknown> }} clients The prototype of Knex's clients.
+ */
+function waitOutsideSQLite(clients) {
+  if (patient.has(clients)) return;
+  patient.add(clients);
+  const { _query } = clients;
+  clients._query = async function (db, query) {
+    if (isBehindFunction(db) && (!NO_WRITE.test(query.sql) || BEGINS_OR_COMMITS.test(query.sql))) {
+      const deadline = performance.now() + Number(db.pragma("busy_timeout", { simple: true }));
+      while (isBehindFunction(db) && performance.now() < deadline) await nextEnd();
+    }
+    return _query.call(this, db, query);
+  };
+}
+
+module.exports = { waitOutsideSQLite, watchKnex };

@@ -1,11 +1,13 @@
-// The one thing that is run again: a function that is one transaction, and was handed over for that.
+// Calling a function that is one transaction. It runs once, under the lock, unless its author has declared it repeatable.
+// Nothing can tell what a lost call has used up. See journal/functions-run-once.md.
 
 const { setTimeout: sleep } = require("node:timers/promises");
 const { isAsyncFunction, isGeneratorFunction, isPromise } = require("node:util").types;
-const { NEEDS_LOCK, attempts, noteWrite, watchStreams } = require("./attempt");
+const { NEEDS_LOCK, attempts, isInside, noteWrite, offerLock } = require("./attempt");
 const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, nextEnd, state, transactions } = require("./driver");
 const { busy, isBusy } = require("./errors");
 const { beginUnlessHindered, isHindered, pause } = require("./hindered");
+const { waitOutsideSQLite } = require("./knex");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
@@ -18,18 +20,19 @@ const CANNOT_AWAIT = "a transaction's function can't await on a connection that 
 const NESTED = "pagefold.transaction can't be inside another transaction on its connection; call the function itself there";
 
 /** @param {Attempt} attempt */
-const beginning = ({ hasLock }) => (hasLock ? "BEGIN EXCLUSIVE" : BEGIN_CONCURRENT);
+const beginning = ({ hasLock, isRepeatable }) => (!isRepeatable ? "BEGIN IMMEDIATE TRANSACTION locked" : hasLock ? "BEGIN EXCLUSIVE" : BEGIN_CONCURRENT);
 
 /**
  * Whether another request has the lock on another connection of the process. To wait for it in SQLite would stop it too.
  * @param {Database} db
- * @param {Attempt} attempt
+ * @param {{ deadline: number }} attempt
  */
 function mustWait(db, { deadline }) {
   const request = currentRequest();
   const isInTheWay = (/** @type {Database} */ other) => other !== db && other.name === db.name;
   const holders = [...transactions()].filter(([other, its]) => isInTheWay(other) && !its.isConcurrent && !(request && its.request === request));
-  return state.isLocking && holders.length > 0 && performance.now() < deadline;
+  const theirs = holders.filter(([, its]) => (its.attempt ? !isInside(its.attempt) : state.isLocking));
+  return theirs.length > 0 && performance.now() < deadline;
 }
 
 /**
@@ -42,14 +45,15 @@ const waitBefore = (db, attempt) => (mustWait(db, attempt) ? nextEnd() : isHinde
 /**
  * @param {any} source A connection of better-sqlite3, Drizzle's round one, or Knex.
  * @param {(transaction?: any) => unknown} work
- * @param {{ timeout?: number }} [options]
+ * @param {{ timeout?: number, repeatable?: boolean }} [options]
  * @returns {Promise<any>}
  */
-function transaction(source, work, { timeout = 10_000 } = {}) {
+function transaction(source, work, { timeout = 10_000, repeatable = false } = {}) {
   if (source.isTransaction) throw new TypeError(NESTED);
   if (source.client?.driverName === "better-sqlite3") {
+    waitOutsideSQLite(source.client.constructor.prototype);
     noteWrite(source.client.connectionSettings?.filename ?? "");
-    return repeat((attempt) => inKnex(source, work, attempt), timeout);
+    return repeat((attempt) => inKnex(source, work, attempt), timeout, repeatable);
   }
   /** @type {Database} */
   const db = source.$client ?? source;
@@ -58,20 +62,20 @@ function transaction(source, work, { timeout = 10_000 } = {}) {
   const open = transactions().get(db);
   if (open && (!open.mayAwait || (open.request && open.request === currentRequest()))) throw new TypeError(NESTED);
   noteWrite(db.name, db);
-  return repeat((attempt) => atOnce(db, work, attempt), timeout);
+  return repeat((attempt) => atOnce(db, work, attempt), timeout, repeatable);
 }
 
 /**
  * @param {(attempt: Attempt) => unknown} run Makes one whole transaction.
  * @param {number} timeout
+ * @param {boolean} isRepeatable
  */
-async function repeat(run, timeout) {
+async function repeat(run, timeout, isRepeatable) {
   const deadline = performance.now() + timeout;
-  let hasLock = false;
-  watchStreams();
+  let hasLock = !isRepeatable;
   for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, LONGEST_PAUSE_MS)) {
     /** @type {Attempt} */
-    const attempt = { hasLock, needsLock: false, hasEffects: false, deadline };
+    const attempt = { outer: attempts.getStore(), isRepeatable, hasLock, needsLock: false, hasEffects: false, deadline };
     try {
       return await attempts.run(attempt, run, attempt);
     } catch (error) {
@@ -79,10 +83,27 @@ async function repeat(run, timeout) {
     } finally {
       hasLock ||= attempt.needsLock;
       // What it has left running is no part of it.
-      attempt.hasLock = true;
+      Object.assign(attempt, { hasLock: true, db: undefined, outer: undefined });
     }
     // The server gives a loser priority, so the first repeat does not pause.
     if (longestPause) await sleep(Math.random() * longestPause);
+  }
+}
+
+/**
+ * Calls the function, whose transaction has begun.
+ * @param {Database} db
+ * @param {() => any} work
+ * @param {Attempt} attempt
+ */
+function call(db, work, attempt) {
+  Object.assign(transactions().get(db) ?? {}, { attempt });
+  Object.assign(attempt, { db, isOnStack: true, hasEffects: !attempt.isRepeatable });
+  if (!attempt.isRepeatable) offerLock(db, true);
+  try {
+    return work();
+  } finally {
+    attempt.isOnStack = false;
   }
 }
 
@@ -97,9 +118,8 @@ async function atOnce(db, work, attempt) {
   if (db.inTransaction) throw busy("the connection is in another request's transaction");
   beginUnlessHindered(db, () => beginAlone(db, beginning(attempt)));
   try {
-    Object.assign(attempt, { db, isOnStack: true });
     enclosed.set(db, attempt);
-    const result = work();
+    const result = call(db, work, attempt);
     if (typeof result?.then === "function") {
       // It goes on after its `await`, and each write that it then makes fails too.
       attempt.refusal = new TypeError(CANNOT_AWAIT);
@@ -111,7 +131,7 @@ async function atOnce(db, work, attempt) {
     db.exec("COMMIT");
     return result;
   } finally {
-    Object.assign(attempt, { db: undefined, isOnStack: false });
+    attempt.db = undefined;
     enclosed.delete(db);
     if (db.inTransaction) db.exec("ROLLBACK");
   }
@@ -132,8 +152,7 @@ async function inKnex(knex, work, attempt) {
     connection.exec("ROLLBACK");
     for (let wait; (wait = waitBefore(connection, attempt)); ) await wait;
     beginUnlessHindered(connection, () => connection.exec(beginning(attempt)));
-    attempt.db = connection;
-    const result = await work(trx);
+    const result = await call(connection, () => work(trx), attempt);
     while (!attempt.hasLock && mustWait(connection, attempt)) await nextEnd();
     if (attempt.needsLock) throw busy(NEEDS_LOCK);
     return result;

@@ -62,10 +62,13 @@ def connect(name: object, **options: Any) -> sqlite3.Connection:
     return cast(sqlite3.Connection, sqlite3.connect(uri(name, **parameters), uri=True, **options))
 
 
-def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: float = 30.0) -> _T:
-    """Calls `work()` in a transaction on `db`, beside other writers, until that commits. Returns what it returned.
+# `repeatable` gains writers side by side, where the lock has them take turns. It is off because a repeat saves wrong rows if the
+# lost call has used up an input. Turn it on for a busy transaction of only database work. See journal/functions-run-once.md.
+def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: float = 30.0, repeatable: bool = False) -> _T:
+    """Calls `work()` in a transaction on `db`, and commits. Returns what it returned.
 
-    It is called again after a busy error, for up to `timeout` seconds, and only its statements on `db` are undone in between.
+    It waits up to `timeout` seconds for the lock, and is called once. One that is `repeatable` runs beside other writers, and is
+    called again after a busy error. It must change nothing but the database, and use up none of its inputs.
     """
 
     def run(attempt: _attempt.Attempt) -> _T:
@@ -73,14 +76,17 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
         with attempt.beginning():
             db.execute(attempt.begin_statement(db))
         number, commits, changes = _locking.ask(db, f"{_NUMBER} = watch"), _commits(db), db.total_changes
+        has_returned = False
         try:
             try:
-                result = attempt.call(work)
+                result, has_returned = attempt.call(work), True
             finally:
                 # As by `with db:`.
                 if _commits(db) not in (commits, None):
                     attempt.note_effect()
-                    if _locking.ask(db, f"{_NUMBER} = unsaved") != "false":
+                    unsaved = _locking.ask(db, f"{_NUMBER} = unsaved")
+                    # An older extension does not say which. A later one's own error, if the function passes it on, says more.
+                    if unsaved in (number, "true", None) or has_returned and unsaved != "false":
                         raise sqlite3.OperationalError(_PARTLY_SAVED)
                     attempt.has_committed = True
             has_ended = number and not (db.in_transaction and _locking.ask(db, _NUMBER) in (number, None))
@@ -99,7 +105,7 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
             if db.in_transaction:
                 db.execute("ROLLBACK")
 
-    return _attempt.repeat(run, work, timeout)
+    return _attempt.transact(run, timeout, repeatable)
 
 
 def _commits(db: sqlite3.Connection) -> int | None:

@@ -1,4 +1,7 @@
-"""The one thing that is run again: a function that is one transaction, and was handed over for that."""
+"""Calling a function that is one transaction. It runs once, under the lock, unless its author has declared it repeatable.
+
+Nothing can tell what a lost call has used up. See journal/functions-run-once.md.
+"""
 
 import random
 import secrets
@@ -12,12 +15,13 @@ from types import CoroutineType, GeneratorType
 from typing import TypeVar
 
 from . import _bound, _locking, _threads
-from ._inputs import Inputs, UsedUp
 from ._load import take_commits
 
 T = TypeVar("T")
 
 _LONGEST_PAUSE = 0.1
+# The lock then gives way to the function's own writes on other connections.
+_OFFER = "PRAGMA pagefold_offer_lock"
 
 ROLLED_BACK = "the transaction has ended inside its function, as when a caught error has rolled it back, and nothing is saved"
 
@@ -39,15 +43,15 @@ class AlreadySavedError(sqlite3.OperationalError):
 class Attempt:
     """One call of the function."""
 
-    def __init__(self, has_lock: bool = False, whole: _bound.Call | None = None, inputs: Inputs | None = None) -> None:
+    def __init__(self, has_lock: bool = False, whole: _bound.Call | None = None, is_repeatable: bool = False) -> None:
         #: Marks the objects that it makes. A copy of one may come from another process.
         self.id = secrets.randbits(64)
         self.has_lock, self.needs_lock = has_lock, False
         self.db: sqlite3.Connection | None = None
         #: It is on a bare connection, so no ORM refuses its older objects.
         self.is_bare = False
-        self._whole = whole or _bound.Call()
-        self.inputs = inputs or Inputs()
+        self._whole = whole or _bound.Call(0)
+        self.is_repeatable = is_repeatable
         self.was_called = self.has_committed = self._is_calling = False
         self.helpers = _threads.Helpers()
         self._has_effects = self._is_over = False
@@ -57,9 +61,12 @@ class Attempt:
         """What begins its transaction on `db`."""
         self.db = db
         self._whole.enter(db)
+        _locking.wait_for_greenlets(db, self._whole.deadline)
         _locking.make_way(db)
         if self.has_lock or _locking.is_on():
             _locking.note_holder(db, has_lock=self.has_lock)
+        if not self.is_repeatable:
+            return "BEGIN IMMEDIATE TRANSACTION locked"
         return "BEGIN EXCLUSIVE" if self.has_lock else "BEGIN IMMEDIATE TRANSACTION concurrent"
 
     @contextmanager
@@ -76,7 +83,9 @@ class Attempt:
         """Calls the function. The commit must come next."""
         self._whole.note_progress()
         self.was_called = self._is_calling = True
-        self._has_effects |= self.inputs.are_fleeting
+        self._has_effects |= not self.is_repeatable
+        if self.db is not None and not self.is_repeatable:
+            self.helpers.offer = int(_locking.ask(self.db, _OFFER) or 0)
         try:
             result = work()
         finally:
@@ -158,14 +167,16 @@ def code_of(error: BaseException | None) -> int:
 def note_effects() -> None:
     """Comes before an effect outside the database, such as sending mail.
 
-    In a transaction's function it does not return: the function begins again under the lock, and is then called no more.
-    Elsewhere it has a SQLAlchemy session that has only read keep its lock.
+    In a repeatable function it does not return: the function begins again under the lock, and is then called no more.
+    Any other function keeps its lock from then on, and so does a SQLAlchemy session that has only read.
     """
     _locking.keep_locks()
     attempts = _attempts()
     _lock(attempts)
     for attempt in attempts:
         attempt.note_effect()
+        if attempt.db is not None and attempt.helpers.offer:
+            _locking.ask(attempt.db, f"{_OFFER} = off")
 
 
 def _lock(attempts: list[Attempt]) -> None:
@@ -197,34 +208,21 @@ def prepare(db: sqlite3.Connection, sql: str, *, may_save_objects: bool = False)
     return _locking.prepare(db, sql)
 
 
-def repeat(run: Callable[[Attempt], T], work: object, timeout: float) -> T:
-    """Calls `run`, which makes one whole transaction of `work`, until that commits. No call begins after `timeout` seconds."""
+def transact(run: Callable[[Attempt], T], timeout: float, is_repeatable: bool) -> T:
+    """Calls `run`, which makes one whole transaction, until that commits or can't be repeated, or `timeout` seconds are over."""
     _lock(_attempts())
     _threads.follow(_helpers, _count_commits)
-    whole, inputs = _bound.Call(), Inputs()
+    whole = _bound.Call(timeout)
     try:
-        inputs.note_function(work)
-        return _repeat(run, timeout, whole, inputs)
+        return _repeat(run, whole, is_repeatable)
     finally:
         whole.leave()
-        inputs.release()
 
 
-def _restore(attempt: Attempt, error: Exception) -> None:
-    """Raises the error unless the next call can have the same inputs."""
-    try:
-        if attempt.was_called:
-            attempt.inputs.restore()
-        return
-    except UsedUp as reason:
-        error.add_note(f"the function is not called again, since {reason}")
-    raise error
-
-
-def _repeat(run: Callable[[Attempt], T], timeout: float, whole: _bound.Call, inputs: Inputs) -> T:
-    deadline, longest_pause, has_lock = time.monotonic() + timeout, 0.0, inputs.are_fleeting
+def _repeat(run: Callable[[Attempt], T], whole: _bound.Call, is_repeatable: bool) -> T:
+    longest_pause, has_lock = 0.0, not is_repeatable
     while True:
-        attempt = Attempt(has_lock, whole, inputs)
+        attempt = Attempt(has_lock, whole, is_repeatable)
         try:
             with attempt.running():
                 return run(attempt)
@@ -233,17 +231,15 @@ def _repeat(run: Callable[[Attempt], T], timeout: float, whole: _bound.Call, inp
                 raise
             if not attempt.can_repeat():
                 raise RuntimeError("the function has saved something elsewhere, so it can't begin again under the lock") from None
-            _restore(attempt, RuntimeError("the function can't begin again under the lock"))
         except Exception as error:
             if attempt.has_committed and code_of(error):
                 raise AlreadySavedError("the transaction is saved, but a statement after its commit has failed") from error
             if attempt.has_committed:
                 error.add_note("the transaction had committed by then, and is saved")
                 raise
-            may_wait = is_busy(error) and time.monotonic() < deadline and not whole.is_turned_away
+            may_wait = is_busy(error) and time.monotonic() < whole.deadline and not whole.is_turned_away
             if not (attempt.needs_lock or may_wait) or not attempt.can_repeat():
                 raise
-            _restore(attempt, error)
         finally:
             attempt.helpers.is_over = True
         has_lock |= attempt.needs_lock

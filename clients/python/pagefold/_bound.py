@@ -17,7 +17,8 @@ _progress: dict[str, float] = {}
 class Call:
     """One call of `transaction`, over all of its attempts."""
 
-    def __init__(self) -> None:
+    def __init__(self, timeout: float) -> None:
+        self.deadline = time.monotonic() + timeout
         self._database: str | None = None
         #: Its busy error is meant to free the thread, so it is not repeated.
         self.is_turned_away = False

@@ -50,6 +50,13 @@ def lock_unnamed_transactions() -> None:
         function(None, None, None)
 
 
+def work_for(offers: list[int]) -> None:
+    """Has the locks of these offers, or of the last four, give way to this thread. An older copy of the extension makes none."""
+    with suppress(RuntimeError):
+        for function in _in_each_copy("pagefold_work_for"):
+            function(*map(ctypes.c_uint64, [0, 0, 0, 0, *offers][-4:]))
+
+
 def take_commits() -> int:
     """How often this thread has saved something, or may have, since it last asked."""
     return sum(function() for function in _in_each_copy("pagefold_take_commits"))

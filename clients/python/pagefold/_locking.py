@@ -33,8 +33,8 @@ _UNNAMED_BEGIN = re.compile(r"\s*BEGIN(\s+(DEFERRED|IMMEDIATE))?(\s+TRANSACTION)
 _NOTICE = (
     "Pagefold: %s runs nothing again. Every transaction of this process takes the database's lock instead, so it can't lose a "
     "conflict, and writers take turns. For full speed, give each to pagefold.transaction, pagefold.django.transaction or "
-    "pagefold.sqlalchemy.transaction, whose function must make or load every object that it saves: saving an older one is an "
-    "error. See docs/frameworks.md. Call pagefold.lock_transactions() first to silence this."
+    "pagefold.sqlalchemy.transaction, with repeatable=True if its function changes nothing but the database. "
+    "See docs/frameworks.md. Call pagefold.lock_transactions() first to silence this."
 )
 
 _BODY_BYTES_IN_MEMORY = 2 << 20
@@ -72,7 +72,7 @@ _holders: dict[sqlite3.Connection, _Holder] = {}
 
 
 def lock_transactions() -> None:
-    """From now on every transaction of this process takes the lock and can't lose, apart from those of `transaction`."""
+    """From now on every transaction of this process takes the lock and can't lose, apart from repeatable ones."""
     global _is_on, _is_implied, _default_timeout
     lock_unnamed_transactions()
     _is_on, _is_implied, _default_timeout = True, False, max(_default_timeout, _WAIT_IN_LINE)
@@ -167,7 +167,7 @@ def prepare(db: sqlite3.Connection, sql: str, may_only_read: bool = False) -> st
 
 
 def note_holder(db: sqlite3.Connection, has_lock: bool = True) -> None:
-    _wait_for_greenlets(db)
+    wait_for_greenlets(db)
     if _owner.get() is None:
         _owner.set(object())
     _holders[db] = _Holder((_owner.get(), threading.get_ident()), has_lock)
@@ -209,15 +209,16 @@ def _inherit_lock(db: sqlite3.Connection) -> _Holder | None:
 def make_way(db: sqlite3.Connection) -> None:
     """Has this code's other transactions on the database give up the lock. They go on, and are validated like any other."""
     if db not in _holders:
-        _wait_for_greenlets(db)
+        wait_for_greenlets(db)
     for other in _own_holders(db):
         if ask(other, "PRAGMA pagefold_release_lock = concurrent"):
             _holders[other].has_lock = False
 
 
-def _wait_for_greenlets(db: sqlite3.Connection) -> None:
+def wait_for_greenlets(db: sqlite3.Connection, at_least_until: float = 0) -> None:
     """SQLite's own wait would stop the one that has the lock. Where there are greenlets, `time.sleep` lets them run."""
-    thread, me, deadline = threading.get_native_id(), threading.get_ident(), time.monotonic() + default_timeout()
+    thread, me = threading.get_native_id(), threading.get_ident()
+    deadline = max(time.monotonic() + default_timeout(), at_least_until)
 
     def is_in_the_way(holder: _Holder) -> bool:
         return holder.thread == thread and holder.owner[1] != me and time.monotonic() < min(holder.until, deadline)

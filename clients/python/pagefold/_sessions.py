@@ -1,6 +1,6 @@
 """A transaction's function may refer to SQLAlchemy's older objects, but saves only those that it has made or loaded itself.
 
-A lost attempt's ids go to the winner, so an object that kept one would be saved over another's row.
+An older one has values from before the transaction, or the id of a lost attempt, and would be saved over another's commit.
 """
 
 from collections.abc import Iterable, Iterator
@@ -13,8 +13,6 @@ from sqlalchemy.orm import Mapper, PassiveFlag, Session
 from sqlalchemy.orm.attributes import get_history
 
 from . import _attempt
-from ._inputs import Inputs, keepers
-from ._reach import attributes
 
 _MADE_BY = "pagefold_attempt"
 
@@ -25,41 +23,16 @@ def _note_birth(state: Any, *_: object) -> None:
     state.info[_MADE_BY] = attempt and attempt.id
 
 
-def _keep(inputs: Inputs, it: Any) -> Iterable[Any] | None:
-    """An object that is in a session is expired by that session's rollback."""
-    state = attributes(it).get("_sa_instance_state")
-    if state is None or state.session is not None:
-        return None
-    kept = Inputs()
-    kept.keep_own(state, attributes(state).keys() - {"manager"})
-    for pending in attributes(state).get("_pending_mutations", {}).values():
-        kept.on_loss(_forget_appended, pending, list(pending.added_items))
-    for value in list(attributes(it).values()):
-        if (adapter := attributes(value).get("_sa_adapter")) is not None:
-            kept.on_loss(setattr, adapter, "invalidated", adapter.invalidated)
-    kept.keep_own(it, state.mapper.relationships.keys())
-    # It is put back only if the call has taken it into its session, whose rollback has emptied it.
-    inputs.on_loss(lambda: kept.restore() if id(it) in inputs.loaded else None)
-    return inputs.expect_unchanged(it)
-
-
-def _forget_appended(pending: Any, before: list[Any]) -> None:
-    pending.added_items = type(pending.added_items)(before)
-
-
-keepers.append(_keep)
-
-
 def _refuse(instance: object) -> NoReturn:
     raise InvalidRequestError(
-        f"make or load this {type(instance).__name__} inside the transaction's function, since that may be called again"
+        f"make or load this {type(instance).__name__} inside the transaction's function, since it may be out of date"
     )
 
 
 class _Guard:
     """Its methods are named for the session's events that they hear, and for the methods that they stand in for."""
 
-    EVENTS = ("transient_to_pending", "detached_to_persistent", "loaded_as_persistent", "before_flush")
+    EVENTS = ("transient_to_pending", "detached_to_persistent", "before_flush")
     # No event tells the first from a cascade, and the others have none.
     METHODS = ("add", "bulk_save_objects", "bulk_insert_mappings")
 
@@ -79,7 +52,8 @@ class _Guard:
         state = inspect(instance)
         columns, added = state.mapper.column_attrs.keys(), []
         # `merge(load=False)` attaches a blank object, and then fills it with old values.
-        if not (state.expired_attributes or state.dict.keys() & columns):
+        # A lost call's rollback would leave it empty, and with that call's objects in its collections.
+        if self._attempt.is_repeatable or not (state.expired_attributes or state.dict.keys() & columns):
             _refuse(instance)
         for relation in state.mapper.relationships:
             history = get_history(
@@ -90,15 +64,11 @@ class _Guard:
                 _refuse(instance)
             added += list(history.added) if relation.cascade.save_update else []
         self._referred_to.append(instance)
-        self._attempt.inputs.loaded[id(instance)] = instance
         if relations := state.mapper.relationships.keys():
             session.expire(instance, relations)
         with session.no_autoflush:
             session.refresh(instance, columns)
         session.add_all([it for it in added if it not in session])
-
-    def loaded_as_persistent(self, _: Session, instance: Any) -> None:
-        self._attempt.inputs.loaded[id(instance)] = instance
 
     def before_flush(self, *_: object) -> None:
         deleted = self._session.deleted
@@ -119,8 +89,9 @@ class _Guard:
         self._plain["bulk_save_objects"](objects, *arguments, **options)
 
     def bulk_insert_mappings(self, mapper: Any, mappings: Any, return_defaults: bool = False, *more: Any, **options: Any) -> None:
-        if return_defaults:
-            self._attempt.inputs.keep_contents(*(mappings := list(mappings)))
+        if return_defaults and self._attempt.is_repeatable:
+            # The mappings would keep the ids of a lost call.
+            _attempt.note_effects()
         self._plain["bulk_insert_mappings"](mapper, mappings, return_defaults, *more, **options)
 
     def _refuse_if_changed(self, instance: object) -> None:

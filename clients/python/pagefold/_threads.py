@@ -9,6 +9,8 @@ from contextvars import Context, ContextVar
 from types import MethodType
 from typing import Any
 
+from ._load import work_for
+
 # For how many seconds a failed attempt waits for them.
 _SETTLING = 0.2
 
@@ -19,6 +21,8 @@ class Helpers:
     def __init__(self) -> None:
         self.are_working: list[Callable[[], bool]] = []
         self.have_saved = self.is_over = False
+        #: By this number the attempt's lock gives way to their writes.
+        self.offer = 0
 
     def have_saved_nothing(self) -> bool:
         deadline = time.monotonic() + _SETTLING
@@ -49,11 +53,13 @@ def follow(under_way: Callable[[], list[Helpers]], count_commits: Callable[[], N
     def help_with(groups: tuple[Helpers, ...], job: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
         count_commits()
         token = _joined.set(groups)
+        work_for([it.offer for it in groups])
         try:
             return job(*arguments, **options)
         finally:
             count_commits()
             _joined.reset(token)
+            work_for([it.offer for it in _joined.get()])
 
     @functools.wraps(plain_start)
     def start(thread: threading.Thread) -> None:

@@ -21,14 +21,19 @@ _S = TypeVar("_S", bound=Session)
 
 
 @overload
-def transaction(source: Engine, work: Callable[[Connection], _T], *, timeout: float = ...) -> _T: ...
+def transaction(source: Engine, work: Callable[[Connection], _T], *, timeout: float = ..., repeatable: bool = ...) -> _T: ...
 @overload
-def transaction(source: sessionmaker[_S] | scoped_session[_S] | _S, work: Callable[[_S], _T], *, timeout: float = ...) -> _T: ...
-def transaction(source: Any, work: Callable[[Any], _T], *, timeout: float = 30.0) -> _T:
-    """Calls `work` in a transaction, beside other writers, until that commits. Returns what it returned.
+def transaction(
+    source: sessionmaker[_S] | scoped_session[_S] | _S, work: Callable[[_S], _T], *, timeout: float = ..., repeatable: bool = ...
+) -> _T: ...
+def transaction(source: Any, work: Callable[[Any], _T], *, timeout: float = 30.0, repeatable: bool = False) -> _T:
+    """Calls `work` in a transaction, and commits. Returns what it returned.
 
     It is given a connection if `source` is an engine, a new session if that is a `sessionmaker`, and else the session itself.
-    It is called again after a busy error, for up to `timeout` seconds, so it must make or load every object that it saves.
+    It must make or load every object that it saves.
+
+    It waits up to `timeout` seconds for the lock, and is called once. One that is `repeatable` runs beside other writers, and is
+    called again after a busy error. It must change nothing but the database, and use up none of its inputs.
     """
     source = source() if isinstance(source, scoped_session) else source
 
@@ -46,7 +51,7 @@ def transaction(source: Any, work: Callable[[Any], _T], *, timeout: float = 30.0
                 _begin(attempt, session.connection())
             return _call(attempt, work, session)
 
-    return _attempt.repeat(run, work, timeout)
+    return _attempt.transact(run, timeout, repeatable)
 
 
 def _call(attempt: _attempt.Attempt, work: Callable[[Any], _T], given: Session | Connection) -> _T:

@@ -339,6 +339,9 @@ impl ClientSession {
         wait: &mut BusyWait<'_>,
         deadline: &mut Deadline,
     ) -> Outcome {
+        if waits_for_lock(request) {
+            self.remote.take_up_offer();
+        }
         let outcome = loop {
             let fresh = self.remote.has_passed_gate().then(|| self.brought_up_to_date(request)).flatten();
             let outcome =
@@ -461,6 +464,14 @@ fn begins(request: &Request) -> bool {
             | Request::Lock { position: None, .. }
             | Request::Resolve { .. }
     )
+}
+
+fn waits_for_lock(request: &Request) -> bool {
+    match request {
+        Request::Begin { writer_hints: Some(hints), .. }
+        | Request::BeginWriting { writer_hints: hints, .. } => !hints.tentative,
+        _ => !is_for_reader(request),
+    }
 }
 
 fn is_for_reader(request: &Request) -> bool {

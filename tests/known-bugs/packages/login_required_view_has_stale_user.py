@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Under `@login_required`, the repeat of a `@concurrent` view still has the request.user from before the transaction, and loses
+"""Under `@login_required`, a `@concurrent` view still has the request.user from before the transaction, and loses
 an update.
 
 The control has no such decorator. Under `@atomic` in the same place Django does likewise, but not under ATOMIC_REQUESTS, which
@@ -26,14 +26,15 @@ out = must(
     from django.test import Client
     from django.urls import path
     from pagefold.django import concurrent
-    calls = []
     @concurrent
     def view(request):
         User.objects.filter(pk=User.objects.get().pk).update(first_name=request.user.first_name + 'V')
-        calls or rival("UPDATE auth_user SET first_name = first_name || 'R'")
-        calls.append(1)
         return HttpResponse()
-    urlpatterns = [path('', view if CONTROL else login_required(view))]
+    def overtaken(request):
+        rival("UPDATE auth_user SET first_name = first_name || 'R'")
+        return view(request)
+    overtaken._non_atomic_requests = view._non_atomic_requests
+    urlpatterns = [path('', overtaken if CONTROL else login_required(overtaken))]
     call_command('migrate', verbosity=0)
     client = Client(); client.force_login(User.objects.create(username='ann')); client.post('/')
     print(User.objects.get().first_name)

@@ -19,7 +19,7 @@ out = must(
       if (!CONTROL) cache.exec("REPLACE INTO c(rowid, x) VALUES (1, 1)");
       const [{ n }] = await trx("stock"); await trx("stock").update({ n: n - 1 });
       if (isFirst) rival("UPDATE stock SET n = n + 50");
-    }).then(() => console.log("returned"), (error) => console.log(error.message)).finally(() => knex.destroy());
+    }, { repeatable: true }).then(() => "returned", (error) => error.message).then(console.log).finally(() => knex.destroy());
 """)
 )
 verdict(out != "returned", out)

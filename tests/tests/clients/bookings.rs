@@ -14,13 +14,19 @@ use pagefold_tests::{Pagefold, Sql, output};
 
 use crate::{install_wheel, node, suite};
 
-const CASES: [&str; 6] = [
-    // Our `transaction(fn)`.
+#[rustfmt::skip]
+const CASES: [&str; 7] = [
+    // Our `transaction(fn)`, with a function that uses its input up.
+    "once",
+    // The same with a repeatable one.
     "function",
-    // The same, with one of the driver's transactions inside that is saved, and one that is rolled back.
-    "nested",  // The same, and the function also charges the guest in a second database.
-    "charged", // The driver's own callback or block.
-    "block",   // Its explicit begin and commit.
+    // That, with one of the driver's transactions inside that is saved, and one that is rolled back.
+    "nested",
+    // That, and the function also charges the guest in a second database.
+    "charged",
+    // The driver's own callback or block.
+    "block",
+    // Its explicit begin and commit.
     "handle",
     // A transaction that is followed by one which may lose, in a hook if the driver has those.
     "hook",

@@ -115,7 +115,14 @@ fn the_node_package_loads_or_says_why_not() {
 }
 
 #[test]
-fn a_function_in_node_is_called_until_it_commits() {
+fn a_function_in_node_runs_once_and_may_use_up_its_inputs() {
+    for writers in ["many", "one"] {
+        output(node(&serve_for_rivals()).env("PAGEFOLD_WRITERS", writers).arg(suite("node/inputs.js")));
+    }
+}
+
+#[test]
+fn a_repeatable_function_in_node_is_called_until_it_commits() {
     output(node(&serve_for_rivals()).arg(suite("node/function.js")));
 }
 
@@ -154,9 +161,13 @@ fn both_packages_install_from_a_git_url() {
 #[test]
 fn orders_placed_through_real_orms_are_saved_as_their_writers_saw_them() {
     for orm in ["django", "sqlalchemy"] {
-        for place in
-            ["--on=server", "--on=server --ids=loose", "--on=server --through=middleware", "--on=file"]
-        {
+        for place in [
+            "--on=server",
+            "--on=server --ids=loose",
+            "--on=server --through=transaction",
+            "--on=server --through=middleware",
+            "--on=file",
+        ] {
             let mut bench = Command::new(repository().join("scripts/bench-orders"));
             bench
                 .args([orm, "--processes=4", "--products=50", "--warmup=0", "--seconds=1"])
@@ -185,19 +196,21 @@ fn the_python_examples_run_from_the_wheel() {
 }
 
 #[test]
-fn a_function_in_python_is_called_until_it_commits() {
+fn a_repeatable_function_in_python_is_called_until_it_commits() {
     let pagefold = serve_for_rivals();
     output(install_wheel(&pagefold)().arg(suite("python/function.py")));
 }
 
 #[test]
 fn in_python_a_caller_is_told_what_was_saved() {
-    let pagefold = serve_for_rivals();
-    output(install_wheel(&pagefold)().arg(suite("python/outcomes.py")));
+    for repeatable in ["yes", "no"] {
+        let pagefold = serve_for_rivals();
+        output(install_wheel(&pagefold)().env("REPEATABLE", repeatable).arg(suite("python/outcomes.py")));
+    }
 }
 
 #[test]
-fn a_repeat_in_python_starts_from_the_same_inputs() {
+fn a_function_in_python_runs_once_and_may_use_up_its_inputs() {
     let pagefold = serve_for_rivals();
     output(install_wheel(&pagefold)().arg(suite("python/inputs.py")));
 }

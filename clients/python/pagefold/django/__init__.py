@@ -1,22 +1,21 @@
 """Django's SQLite backend on Pagefold: `{"ENGINE": "pagefold.django", "NAME": "shop"}`.
 
-`transaction` and `concurrent` run a transaction beside other writers. They work with Django's own backends too.
+`transaction` and `concurrent` run a function as one transaction. They work with Django's own backends too.
 """
 
 import functools
+import sys
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any, ParamSpec, TypeVar, cast, overload
 
 from django.db import Error
-from django.db.models import Model
 from django.db.transaction import TransactionManagementError, atomic, get_connection, non_atomic_requests
 from django.http import HttpRequest
-from django.utils.functional import empty
 
 from pagefold import _attempt, _locking
 
-from . import _inputs, _objects
+from . import _objects, _users
 
 __all__ = ["concurrent", "transaction"]
 
@@ -24,19 +23,14 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 
-def transaction(work: Callable[[], _T], *, using: str | None = None, timeout: float = 30.0) -> _T:
-    """Calls `work()` in `atomic()`, beside other writers, until that commits. Returns what it returned.
+def transaction(work: Callable[[], _T], *, using: str | None = None, timeout: float = 30.0, repeatable: bool = False) -> _T:
+    """Calls `work()` in `atomic()`, and commits. Returns what it returned. It must make or load every object that it saves.
 
-    It is called again after a busy error, for up to `timeout` seconds, so it must make or load every object that it saves.
+    It waits up to `timeout` seconds for the lock, and is called once. One that is `repeatable` runs beside other writers, and is
+    called again after a busy error. It must change nothing but the database, and use up none of its inputs.
     Inside another transaction it is called once, as a part of that.
     """
-    return _transaction(work, work, using, timeout)
-
-
-def _transaction(work: Callable[[], _T], given: object, using: str | None, timeout: float) -> _T:
-    """`work` calls what the program has `given`."""
     _objects.refuse_older()
-    _inputs.watch()
     connection = get_connection(using)
     if connection.in_atomic_block or not connection.get_autocommit():
         return _join(atomic(using)(lambda: _call(connection, work)))
@@ -57,7 +51,7 @@ def _transaction(work: Callable[[], _T], given: object, using: str | None, timeo
             connection.on_commit(before_hooks)
             return attempt.call(lambda: _call(connection, work))
 
-    return _attempt.repeat(run, given, timeout)
+    return _attempt.transact(run, timeout, repeatable)
 
 
 def _call(connection: Any, work: Callable[[], _T]) -> _T:
@@ -85,51 +79,52 @@ def _join(work: Callable[[], _T]) -> _T:
     if _attempt.current():
         return work()
     attempt = _attempt.Attempt(has_lock=True)
-    try:
-        with attempt.running():
-            return attempt.call(work)
-    finally:
-        attempt.inputs.release()
+    with attempt.running():
+        return attempt.call(work)
 
 
 @overload
-def concurrent(function: Callable[_P, _T], *, using: str | None = ..., timeout: float = ...) -> Callable[_P, _T]: ...
-@overload
-def concurrent(*, using: str | None = ..., timeout: float = ...) -> Callable[[Callable[_P, _T]], Callable[_P, _T]]: ...
 def concurrent(
-    function: Callable[_P, _T] | None = None, *, using: str | None = None, timeout: float = 30.0
+    function: Callable[_P, _T], *, using: str | None = ..., timeout: float = ..., repeatable: bool = ...
+) -> Callable[_P, _T]: ...
+@overload
+def concurrent(
+    *, using: str | None = ..., timeout: float = ..., repeatable: bool = ...
+) -> Callable[[Callable[_P, _T]], Callable[_P, _T]]: ...
+def concurrent(
+    function: Callable[_P, _T] | None = None, *, using: str | None = None, timeout: float = 30.0, repeatable: bool = False
 ) -> Callable[..., Any]:
     """Decorates a view, or any other function, to be called through `transaction`. `ATOMIC_REQUESTS` leaves such a view alone."""
     if function is None:
-        return functools.partial(concurrent, using=using, timeout=timeout)
+        return functools.partial(concurrent, using=using, timeout=timeout, repeatable=repeatable)
 
     @functools.wraps(function)
     def decorated(*arguments: _P.args, **options: _P.kwargs) -> _T:
-        given = functools.partial(function, *arguments, **options)
-        work: Callable[[], _T] = given
-        for request in arguments:
-            # `isinstance` would load a lazy object, before the transaction.
-            if issubclass(type(request), HttpRequest):
-                work = _as_view(cast(HttpRequest, request), work)
-        return _transaction(work, given, using, timeout)
+        work: Callable[[], _T] = functools.partial(function, *arguments, **options)
+        for request in filter(_is_request, arguments):
+            work = _as_view(cast(HttpRequest, request), work, repeatable)
+        return transaction(work, using=using, timeout=timeout, repeatable=repeatable)
 
     return non_atomic_requests(using)(decorated)
 
 
-def _as_view(request: HttpRequest, work: Callable[[], _T]) -> Callable[[], _T]:
-    """The user and the session outlive an attempt. So changing either is an error on the first call already."""
-    user: Any = getattr(request, "user", None)
-    was_unread = getattr(user, "_wrapped", None) is empty
+def _is_request(it: object) -> bool:
+    """`isinstance` would load a lazy object, before the transaction."""
+    rest_framework = sys.modules.get("rest_framework.request")
+    return issubclass(type(it), (HttpRequest, getattr(rest_framework, "Request", HttpRequest)))
+
+
+def _as_view(request: HttpRequest, work: Callable[[], _T], is_repeatable: bool) -> Callable[[], _T]:
+    """The user and the session outlive an attempt. So a repeatable view that changes either fails on its first call already."""
     # That loads the user now, as an older object, since doing so may change the session.
-    is_stored = isinstance(user, Model) and not user._state.adding
+    user = _users.stored_user(request)
 
     def contents() -> str:
-        return repr(dict(request.session.items())) if hasattr(request, "session") else ""
+        return repr(dict(request.session.items())) if is_repeatable and hasattr(request, "session") else ""
 
     def checked() -> _T:
-        if was_unread and is_stored:
-            # Under `atomic` the view would have read it inside the transaction.
-            user.refresh_from_db()
+        if user is not None:
+            _users.refresh(user, set())
         result = work()
         if contents() != before:
             raise TransactionManagementError(_objects.SESSION)

@@ -1,6 +1,6 @@
 """A transaction's function may save only the objects that it has made or loaded itself.
 
-A lost attempt's ids go to the winner, so an object that kept one would be saved over another's row.
+An older one has values from before the transaction, or the id of a lost attempt, and would be saved over another's commit.
 """
 
 import functools
@@ -33,11 +33,11 @@ def _note_birth(instance: Model, **_: object) -> None:
 def check(instance: Model, **_: object) -> None:
     if not (attempt := _attempt.current()) or attempt.is_bare:
         return
-    if any(kind.__name__ == "AbstractBaseSession" for kind in type(instance).__mro__):
+    if attempt.is_repeatable and any(kind.__name__ == "AbstractBaseSession" for kind in type(instance).__mro__):
         raise TransactionManagementError(SESSION)
     if vars(instance._state).get(BORN_IN) != attempt.id:
         raise TransactionManagementError(
-            f"make or load this {type(instance).__name__} inside the transaction's function, since that may be called again"
+            f"make or load this {type(instance).__name__} inside the transaction's function, since it may be out of date"
         )
 
 

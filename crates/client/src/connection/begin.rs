@@ -134,6 +134,10 @@ impl Connection {
     /// What a transaction is to begin as, and what it tells the owner unless it begins as a reader.
     fn standing_for(&mut self, purpose: Purpose) -> (Purpose, Option<WriterHints>) {
         let (purpose, writer_hints) = match (self.session.writers, purpose) {
+            // It may only read, which is not worth another's lock.
+            (_, Purpose::Unsure { .. }) if self.session.remote.is_offered_lock() => {
+                (purpose, Some(TENTATIVE))
+            }
             (Writers::Many, _) => {
                 (purpose, self.session.retry_state.begin(purpose, &self.session.process.write_predictor))
             }

@@ -16,6 +16,7 @@ use pagefold_protocol::{Handle, Request, transaction};
 use super::background;
 use super::confidence::Confidence;
 use super::link::Link;
+use super::offer::{Offer, Taker};
 use super::route::{Inquiry, Route};
 use super::{Network, Outcome, Remote};
 use crate::{Error, lock};
@@ -56,6 +57,7 @@ struct Beating {
     /// Whether the application would hear if the commit under that lock failed.
     is_insisted_on: bool,
     confidence: Confidence,
+    offer: Option<Offer>,
     /// The thread that is reclaiming that. It waits for an answer, and so notices when the owner fails.
     reclaiming: Option<JoinHandle<()>>,
 }
@@ -89,6 +91,7 @@ impl Heartbeat {
                 kept_lock: None,
                 is_insisted_on: false,
                 confidence: Confidence::new(Instant::now()),
+                offer: None,
                 reclaiming: None,
             },
         );
@@ -123,6 +126,37 @@ impl Heartbeat {
 
     pub fn note_insistence(&self, handle: Handle) {
         lock(&self.0).connections.entry(handle).and_modify(|it| it.is_insisted_on = true);
+    }
+
+    pub fn set_offer(&self, handle: Handle, offer: Option<Offer>) {
+        lock(&self.0).connections.entry(handle).and_modify(|it| it.offer = offer);
+    }
+
+    /// Another connection to the database whose lock is on offer to this thread.
+    pub fn offerer(&self, database: DatabaseId, asker: Handle) -> Option<(Handle, Arc<Route>)> {
+        let taker = Taker::current()?;
+        lock(&self.0).connections.iter().find_map(|(&handle, it)| {
+            (handle != asker && it.route.id == database && taker.may_take(it.offer?))
+                .then(|| (handle, it.route.clone()))
+        })
+    }
+
+    /// Gives that lock back.
+    pub fn take_up_offer(&self, database: DatabaseId, asker: Handle) -> Option<()> {
+        let (holder, route) = self.offerer(database, asker)?;
+        let link = route.current();
+        // The mutex is kept, or the message could come after the holder's commit, and end its next transaction.
+        let mut state = lock(&self.0);
+        state
+            .connections
+            .get(&holder)?
+            .offer
+            .filter(|&offer| Taker::current().is_some_and(|it| it.may_take(offer)))?;
+        state.connections.remove(&holder);
+        // With no link the lock lapses.
+        let end = Request::Transaction(database, holder, transaction::Request::End { blamed: None });
+        link?.tell_all([end].into_iter());
+        Some(())
     }
 
     pub fn beat_until(&self, handle: Handle, time: Option<Instant>) {

@@ -28,6 +28,7 @@ mod meeting;
 mod names;
 mod neighbours;
 mod network;
+mod offer;
 mod outage;
 mod pace;
 mod pins;
@@ -50,6 +51,7 @@ pub use crowd::Permit;
 pub use deadline::{Deadline, LONGEST_WORK};
 pub use lineage::{Lineage, LineageId};
 pub use network::Network;
+pub use offer::work_for;
 pub use remote::{Hindrance, Outcome, Remote, Retry};
 pub use socket::take_inherited_sockets;
 

@@ -8,6 +8,7 @@ use pagefold_client::Error;
 use super::Database;
 use crate::file::Contents;
 use crate::host::Statement;
+use crate::locking::Named;
 
 impl Database {
     /// Stops a write that is starting on pages which could not be flushed, and would only be called read-only.
@@ -21,6 +22,12 @@ impl Database {
 
     /// Stops any work in a transaction that has asked for the lock and lost it to another.
     pub fn stop_if_lock_is_lost(&mut self, statement: Statement<'_>) -> Option<Recovery> {
+        if statement.commits() || statement.rolls_back() && !statement.rolls_back_to_savepoint() {
+            self.connection.withdraw_offer();
+        }
+        if self.connection.follow_offer() {
+            self.named = Named::Concurrent;
+        }
         if !self.connection.has_reservation() {
             self.lock_confirmed = Instant::now();
             return None;

@@ -110,7 +110,9 @@ pub struct Database {
     beginnings: Beginnings,
     /// Rises with each transaction that is heard to begin.
     pub transaction: u64,
-    /// The one that a package is watching, until it is saved.
+    /// Whether a package wants to know of any that ends unsaved.
+    pub is_watched: bool,
+    /// The first that has not been saved, of the one that was open then and the later ones that have written.
     pub unsaved_transaction: Option<u64>,
     backoff: Backoff,
     /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.
@@ -124,6 +126,7 @@ impl Database {
             named: Named::Nothing,
             beginnings: Beginnings::default(),
             transaction: 0,
+            is_watched: false,
             unsaved_transaction: None,
             connection,
             host: None,

@@ -125,6 +125,15 @@ impl Database {
         }
     }
 
+    /// A statement is starting inside a transaction. A commit that has nothing to save never comes to the file.
+    fn watch_for_unsaved(&mut self, host: &Host, statement: Statement<'_>) {
+        if self.machine.is_writing() && host.schema().is_some_and(|it| it.has_journal()) {
+            self.unsaved_transaction.get_or_insert(self.transaction);
+        } else if statement.commits() && self.machine.check().is_ok() {
+            self.unsaved_transaction.take_if(|it| *it == self.transaction);
+        }
+    }
+
     /// Takes the news of a statement. What is returned comes back to the file, and so is for the caller to do.
     pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
@@ -135,6 +144,9 @@ impl Database {
             if self.writer_rule.chosen() == Writers::One && !self.machine.is_locked() {
                 self.choose_writers();
             }
+        }
+        if self.is_watched && event == Event::Start && !host.autocommit() {
+            self.watch_for_unsaved(&host, statement);
         }
         let is_start = matches!(event, Event::Start | Event::NestedStart);
         if self.is_only_checking && is_start && statement.writes() && !host.is_checking_index() {

@@ -14,6 +14,7 @@ const raise = (error) => {
   throw error;
 };
 const unlessDeclined = (error) => error === DECLINED || raise(error);
+const repeatably = (source, work, options) => pagefold.transaction(source, work, { repeatable: true, ...options });
 const inOrder = async (run, guest) => {
   for (const sql of steps(guest)) await run(sql);
 };
@@ -21,9 +22,10 @@ const inOrder = async (run, guest) => {
 function bare(db) {
   const book = (guest) => steps(guest).forEach((sql) => db.exec(sql));
   return {
-    function: (guest) => pagefold.transaction(db, () => book(guest)),
+    once: (guest, left = [guest]) => pagefold.transaction(db, () => book(left.pop())),
+    function: (guest) => repeatably(db, () => book(guest)),
     nested: (guest) =>
-      pagefold.transaction(db, () => {
+      repeatably(db, () => {
         db.transaction(book)(guest);
         try {
           db.transaction(() => (book(guest), raise(DECLINED)))();
@@ -31,7 +33,7 @@ function bare(db) {
           unlessDeclined(error);
         }
       }),
-    charged: (guest) => pagefold.transaction(db, () => (charge(guest), book(guest))),
+    charged: (guest) => repeatably(db, () => (charge(guest), book(guest))),
     block: db.transaction(book),
     handle(guest) {
       try {
@@ -40,7 +42,7 @@ function bare(db) {
         if (db.inTransaction) db.exec("ROLLBACK");
       }
     },
-    hook: (guest) => (db.transaction(book)(guest), pagefold.transaction(db, () => db.exec(CLEAN), { timeout: 0 }).catch(() => {})),
+    hook: (guest) => (db.transaction(book)(guest), repeatably(db, () => db.exec(CLEAN), { timeout: 0 }).catch(() => {})),
   };
 }
 
@@ -50,13 +52,14 @@ const DRIVERS = {
     const knex = require("knex")({ client: "better-sqlite3", connection: { filename: "hotel.db" }, useNullAsDefault: true });
     const book = (trx, guest) => inOrder((sql) => trx.raw(sql), guest);
     return {
-      function: (guest) => pagefold.transaction(knex, (trx) => book(trx, guest)),
+      once: (guest, left = [guest]) => pagefold.transaction(knex, (trx) => book(trx, left.pop())),
+      function: (guest) => repeatably(knex, (trx) => book(trx, guest)),
       nested: (guest) =>
-        pagefold.transaction(knex, async (trx) => {
+        repeatably(knex, async (trx) => {
           await trx.transaction((inner) => book(inner, guest));
           await trx.transaction((inner) => book(inner, guest).then(() => raise(DECLINED))).catch(unlessDeclined);
         }),
-      charged: (guest) => pagefold.transaction(knex, (trx) => (charge(guest), book(trx, guest))),
+      charged: (guest) => repeatably(knex, (trx) => (charge(guest), book(trx, guest))),
       block: (guest) => knex.transaction((trx) => book(trx, guest)),
       async handle(guest) {
         const trx = await knex.transaction();

@@ -1,4 +1,4 @@
-// `transaction(fn)` runs beside other writers, and is called again. Nothing here turns the lock on.
+// A repeatable function runs beside other writers, and is called again. Nothing here turns the lock on.
 
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
@@ -6,7 +6,9 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { sql } = require("drizzle-orm");
 const { drizzle } = require("drizzle-orm/better-sqlite3");
 const pagefold = require("pagefold");
-const { assertSoldOnce, byHand, column, connect, db, gate, log, openKnex, openTypeORM, rival, sell, sellThroughKnex, tally } = require("./shop");
+const { assertSoldOnce, byHand, column, connect, db, declareAllRepeatable, gate, log, openKnex, openTypeORM, rival, sell, sellThroughKnex, tally } = require("./shop");
+
+declareAllRepeatable();
 
 test("it is called until it commits, and gives its result", async () => {
   tally.expectedLosses = 2;

@@ -194,7 +194,7 @@ test("a handler that has only read does not lock out its own second connection",
 
 test("a function still runs beside other writers", async () => {
   tally.expectedLosses = 1;
-  await retry(() => pagefold.transaction(db, sell))();
+  await retry(() => pagefold.transaction(db, sell, { repeatable: true }))();
   assertSoldOnce();
 });
 

@@ -3,13 +3,13 @@
 const assert = require("node:assert/strict");
 const { once } = require("node:events");
 const http = require("node:http");
-const { Readable } = require("node:stream");
-const { text } = require("node:stream/consumers");
 const { test } = require("node:test");
 const { setImmediate: nextTurn } = require("node:timers/promises");
 const Database = require("better-sqlite3");
 const pagefold = require("pagefold");
-const { assertSoldOnce, column, connect, db, log, openKnex, openTypeORM, rival, sell, sellThroughKnex, tally } = require("./shop");
+const { assertSoldOnce, column, connect, db, declareAllRepeatable, log, openKnex, openTypeORM, rival, sell, sellThroughKnex, tally } = require("./shop");
+
+declareAllRepeatable();
 
 const ledger = new Database("ledger.db").exec("CREATE TABLE log(line)");
 const takeLedger = () => ledger.prepare("DELETE FROM log").run().changes;
@@ -100,26 +100,11 @@ test("nor does one that is refused for awaiting, and goes on", async () => {
   assert.deepEqual(column("SELECT * FROM log"), []);
 });
 
-withKnex("one that iterates over an older stream takes the lock first", async (knex) => {
-  const body = Readable.from(["ann"]);
-  await pagefold.transaction(knex, async (trx) => (await trx("log").insert({ line: await text(body) }), sellThroughKnex(trx)));
+withKnex("one for Knex that writes another database before it awaits takes the lock first", async (knex) => {
+  takeLedger();
+  await pagefold.transaction(knex, async (trx) => (log(1, ledger), sellThroughKnex(trx)));
   assertSoldOnce();
-  assert.deepEqual(column("SELECT * FROM log"), ["ann"]);
-});
-
-withKnex("one that has listened to it is not called again, unless the stream is its own", async (knex) => {
-  tally.expectedLosses = 2;
-  const older = Readable.from(["ann"]);
-  const save = async (trx, body) => {
-    let line = "";
-    if (!body.readableEnded) await once(body.on("data", (it) => (line += it)), "end");
-    await trx("log").insert({ line });
-    await sellThroughKnex(trx);
-  };
-  await assert.rejects(pagefold.transaction(knex, (trx) => save(trx, older)), pagefold.isBusy);
-  await pagefold.transaction(knex, (trx) => save(trx, Readable.from(["bob"])));
-  assertSoldOnce();
-  assert.deepEqual(column("SELECT * FROM log"), ["bob"]);
+  assert.equal(takeLedger(), 1);
 });
 
 test("TypeORM's commit is not called busy for what a subscriber meets after it", async () => {
@@ -195,12 +180,4 @@ withKnex("a function that asks over a socket which was kept alive is repeated", 
   await get().then(nextTurn);
   await pagefold.transaction(knex, (trx) => get().then(() => sellThroughKnex(trx))).finally(() => server.close());
   assertSoldOnce();
-});
-
-withKnex("a repeat that finds its web stream used up is busy", async (knex) => {
-  tally.expectedLosses = 1;
-  const { body } = new Response("ann");
-  const save = async (trx) => (await trx("log").insert({ line: await text(body) }), sellThroughKnex(trx));
-  await assert.rejects(pagefold.transaction(knex, save), pagefold.isBusy);
-  assert.deepEqual(column("SELECT * FROM log"), []);
 });

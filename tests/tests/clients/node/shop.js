@@ -36,6 +36,11 @@ function race() {
   if (isToLose || !tally.expectedLosses) tally.losses += rival(isToLose ? 30_000 : 100);
 }
 
+function declareAllRepeatable() {
+  const { transaction } = pagefold;
+  pagefold.transaction = (source, work, options) => transaction(source, work, { repeatable: true, ...options });
+}
+
 const column = (sql) => onlooker.prepare(sql).pluck().all();
 
 function sell(on = db) {
@@ -87,4 +92,4 @@ async function sellThroughKnex(trx) {
   await trx("sales").insert({ buyer: "me" });
 }
 
-module.exports = { assertSoldOnce, byHand, column, connect, db, gate, log, openKnex, openTypeORM, race, rival, sell, sellThroughKnex, tally };
+module.exports = { assertSoldOnce, byHand, column, connect, db, declareAllRepeatable, gate, log, openKnex, openTypeORM, race, rival, sell, sellThroughKnex, tally };

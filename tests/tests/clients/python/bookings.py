@@ -3,6 +3,7 @@
 import sqlite3
 import sys
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import django
 import pagefold
@@ -24,8 +25,8 @@ class Bare:
         self.db = pagefold.connect("hotel")
         self.execute, self.commit, self.rollback = self.db.execute, self.db.commit, self.db.rollback
 
-    def transaction(self, work):
-        pagefold.transaction(self.db, work)
+    def transaction(self, work, **options):
+        pagefold.transaction(self.db, work, **options)
 
     def block(self):
         return self.db
@@ -75,8 +76,8 @@ class SQLAlchemy:
         it = self.session = sqlalchemy.orm.Session(self.engine)
         self.block, self.begin, self.inner, self.commit, self.rollback = it.begin, it.begin, it.begin_nested, it.commit, it.close
 
-    def transaction(self, work):
-        pagefold.sqlalchemy.transaction(self.session, lambda _: work())
+    def transaction(self, work, **options):
+        pagefold.sqlalchemy.transaction(self.session, lambda _: work(), **options)
 
     def execute(self, sql):
         self.session.execute(sqlalchemy.text(sql))
@@ -101,13 +102,16 @@ def serve(driver, guest):
             book()
             raise Declined
 
+    repeatably, request = partial(driver.transaction, repeatable=True), {"form": {"step": book}}
     match guest.partition("-")[0]:
+        case "once":
+            driver.transaction(lambda: request["form"].pop("step", int)())
         case "function":
-            driver.transaction(book)
+            repeatably(book)
         case "nested":
-            driver.transaction(nested)
+            repeatably(nested)
         case "charged":
-            driver.transaction(lambda: (billing.execute("INSERT INTO charges VALUES (?)", [guest]), book()))
+            repeatably(lambda: (billing.execute("INSERT INTO charges VALUES (?)", [guest]), book()))
         case "block":
             with driver.block():
                 book()
@@ -117,7 +121,7 @@ def serve(driver, guest):
             finally:
                 driver.rollback()
         case "hook":
-            driver.transaction(lambda: (book(), driver.on_commit(lambda execute: execute("UPDATE rooms SET cleaned = taken"))))
+            repeatably(lambda: (book(), driver.on_commit(lambda execute: execute("UPDATE rooms SET cleaned = taken"))))
 
 
 def outcome(driver, guest):

@@ -1,4 +1,4 @@
-"""`transaction(fn)`: it runs beside other writers, and is called again. Nothing here turns the lock on."""
+"""A repeatable function runs beside other writers, and is called again. Nothing here turns the lock on."""
 
 import shutil
 import sqlite3
@@ -16,6 +16,7 @@ from unittest.mock import patch
 import pagefold
 import pagefold.django
 import pagefold.sqlalchemy
+import shop
 import sqlalchemy
 from shop import PATIENT, Case, MappedSale, MappedStock, Sale, Stock, column, engine, execute, rival, serve, sessions
 
@@ -28,6 +29,8 @@ from django.db.transaction import TransactionManagementError
 from django.test import Client
 from sqlalchemy import orm
 from sqlalchemy.exc import InvalidRequestError
+
+shop.declare_all_repeatable()
 
 
 def in_thread(job):
@@ -176,6 +179,17 @@ class Django(Case):
             serve(pagefold.django.concurrent(lambda request: self.sell_object() and None))
         self.assert_sold_once(calls=2, losses=1)
 
+    def test_each_call_of_a_view_reads_its_user_again(self):
+        def view(request):
+            names.append(request.user.first_name)
+            self.calls or self.assertTrue(rival("UPDATE auth_user SET first_name = 'new'", PATIENT))
+            self.sell(execute)
+
+        names, client = [], Client()
+        client.force_login(User.objects.create(username="bob", first_name="old"))
+        serve(pagefold.django.concurrent(view), client=client)
+        self.assertEqual(names, ["old", "new"])
+
     def test_saving_an_older_object_is_an_error_on_the_first_call(self):
         new, loaded, parent = Sale(), Sale.objects.create(), Sale.objects.create(stock=Stock.objects.get())
         for work in [
@@ -291,6 +305,21 @@ class SQLAlchemy(Case):
                 pagefold.sqlalchemy.transaction(sessions, lambda session, older=older: session.add(older))
         pagefold.sqlalchemy.transaction(sessions, lambda session: session.merge(older))
         self.assertEqual(column("SELECT buyer FROM sales"), ["me"])
+
+    def test_so_is_saving_one_in_bulk(self):
+        def book(sale):
+            work = lambda it: (it.bulk_save_objects([sale()], return_defaults=True), self.sell_object(it))  # noqa: E731
+            pagefold.sqlalchemy.transaction(sessions, work)
+
+        self.assertRaisesRegex(InvalidRequestError, "make or load", book, [MappedSale()].pop)
+        book(MappedSale)
+        self.assertEqual(column("SELECT buyer FROM sales"), ["rival", "me", "me"])
+
+    def test_a_mapping_gets_its_id_under_the_lock(self):
+        self.expected_losses, rows = 0, [{"buyer": "ann"}]
+        work = lambda it: (it.bulk_insert_mappings(MappedSale, rows, return_defaults=True), self.sell_object(it))  # noqa: E731
+        pagefold.sqlalchemy.transaction(sessions, work)
+        self.assertEqual((self.calls, rows[0]["id"], column("SELECT buyer FROM sales")), (1, 1, ["ann", "me"]))
 
     def test_a_session_on_a_connections_transaction_stays_a_part_of_that(self):
         with engine.connect() as db:

@@ -90,7 +90,7 @@ class Switch(Case):
 
     def test_a_function_still_runs_beside_other_writers(self):
         self.expected_losses = 1
-        serve(lambda _: pagefold.django.transaction(lambda: self.sell(execute)))
+        serve(lambda _: pagefold.django.transaction(lambda: self.sell(execute), repeatable=True))
         self.assert_sold_once(calls=2, losses=1)
 
 
@@ -318,10 +318,12 @@ class SQLAlchemy(Case):
                 db.exec_driver_sql(f"UPDATE stock SET n = {n - 1}")
             def locked():
                 with engine.begin() as db: sell(db)
-            def concurrent(): pagefold.sqlalchemy.transaction(engine, sell)
-            joinall([spawn(it) for it in [concurrent, locked, locked] * 3], raise_error=True)"""
+            def concurrent(): pagefold.sqlalchemy.transaction(engine, sell, repeatable=True)
+            def once(): pagefold.sqlalchemy.transaction(engine, sell)
+            jobs = [concurrent, locked, locked] * 3 + [once, once, concurrent, once]
+            joinall([spawn(it) for it in jobs], raise_error=True)"""
         subprocess.run([sys.executable, "-c", program], check=True)
-        self.assertEqual(column("SELECT n FROM stock"), [91])
+        self.assertEqual(column("SELECT n FROM stock"), [87])
 
     def test_a_request_waits_for_another_threads_lock(self):
         with sessions() as first:

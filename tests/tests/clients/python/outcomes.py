@@ -1,5 +1,6 @@
 """`transaction(fn)` returns only if its work is saved, and is busy only if none is."""
 
+import os
 import sqlite3
 import unittest
 from contextlib import suppress
@@ -7,6 +8,7 @@ from contextlib import suppress
 import pagefold
 import pagefold.django
 import pagefold.sqlalchemy
+import shop
 import sqlalchemy
 from shop import Case, MappedSale, MappedStock, Sale, Stock, column, engine, execute, sessions
 
@@ -15,6 +17,9 @@ from django.db import DatabaseError, IntegrityError, connection, transaction
 from django.db.transaction import TransactionManagementError
 
 ENDS_TRANSACTION = "INSERT OR ROLLBACK INTO stock VALUES (1, 0)"
+
+if ARE_REPEATABLE := os.environ["REPEATABLE"] == "yes":
+    shop.declare_all_repeatable()
 
 
 def be_busy(*_):
@@ -46,9 +51,32 @@ class Bare(Outcomes):
         return "done"
 
     def test_a_function_may_be_one_block_of_the_connections(self):
-        self.expected_losses = 1
+        losses = self.expected_losses = int(ARE_REPEATABLE)
         self.assertEqual(pagefold.transaction(self.db, self.sell_in_block), "done")
-        self.assert_sold_once(calls=2, losses=1)
+        self.assert_sold_once(calls=losses + 1, losses=losses)
+
+    def test_or_a_script_or_several_blocks(self):
+        def blocks():
+            for sql in "SELECT 1", "INSERT INTO log VALUES (2)", "DELETE FROM log WHERE 0", "INSERT INTO log VALUES (3)":
+                with self.db:
+                    self.db.execute(sql)
+            self.db.execute("INSERT INTO log VALUES (4)")
+
+        pagefold.transaction(self.db, lambda: self.db.executescript("INSERT INTO log VALUES (1)"))
+        pagefold.transaction(self.db, blocks)
+        self.assertEqual(column("SELECT * FROM log"), [1, 2, 3, 4])
+
+    def test_it_does_not_return_if_a_later_transaction_was_rolled_back(self):
+        def work(then):
+            self.sell_in_block(0)
+            self.db.execute("INSERT INTO log VALUES ('debit')")
+            with suppress(sqlite3.IntegrityError):
+                self.db.execute(ENDS_TRANSACTION)
+            self.db.execute(then)
+
+        for then in "INSERT INTO log VALUES ('credit')", "SELECT 1":
+            self.assertRaisesRegex(sqlite3.Error, "only a part", pagefold.transaction, self.db, lambda it=then: work(it))
+            self.assertEqual(column("SELECT * FROM log"), [])
 
     def test_what_fails_after_that_block_is_not_busy(self):
         self.assert_saved_and_not_busy(pagefold.transaction, self.db, lambda: (self.sell_in_block(0), be_busy()))

@@ -7,6 +7,8 @@ from wsgiref.util import setup_testing_defaults
 
 import django
 import pagefold
+import pagefold.django
+import pagefold.sqlalchemy
 import sqlalchemy
 from django.conf import settings
 from sqlalchemy import orm
@@ -78,6 +80,11 @@ call_command("migrate", verbosity=0)
 engine = sqlalchemy.create_engine("sqlite+pagefold:///shop")
 sessions = orm.sessionmaker(engine)
 urlpatterns = []
+
+
+def declare_all_repeatable():
+    for it in pagefold.transaction, pagefold.django.transaction, pagefold.django.concurrent, pagefold.sqlalchemy.transaction:
+        it.__kwdefaults__["repeatable"] = True
 
 
 def rival(sql="UPDATE stock SET n = n / 2; INSERT INTO sales(buyer) VALUES ('rival')", wait_ms=HASTY, tries=9):

@@ -9,6 +9,7 @@ use pagefold_protocol::transaction::{self, HeldLock, SURELY_HELD};
 use super::Remote;
 use crate::Error;
 use crate::net::heartbeat::{Beat, KeptLock};
+use crate::net::offer::Offer;
 
 /// What rests on the connection's reservation.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +56,33 @@ impl Remote {
     /// Tells that no rows rest on the lock that is being kept.
     pub fn note_insistence(&self) {
         self.network.heartbeat.note_insistence(self.handle);
+    }
+
+    /// Has the lock that is being kept give way to this thread's other connections. Returns the number of that offer.
+    pub fn offer_lock(&self) -> u64 {
+        let offer = Offer::make();
+        self.network.heartbeat.set_offer(self.handle, Some(offer));
+        offer.number
+    }
+
+    pub fn withdraw_offer(&self) {
+        if self.claim.is_some() {
+            self.network.heartbeat.set_offer(self.handle, None);
+        }
+    }
+
+    pub fn is_offered_lock(&self) -> bool {
+        self.network.heartbeat.offerer(self.route.id, self.handle).is_some()
+    }
+
+    /// Comes before a request that would wait for the lock.
+    pub fn take_up_offer(&self) {
+        self.network.heartbeat.take_up_offer(self.route.id, self.handle);
+    }
+
+    /// Whether another connection has taken up this one's offer.
+    pub fn has_given_way(&self) -> bool {
+        self.claim.is_some() && !self.network.heartbeat.keeps_lock(self.handle)
     }
 
     /// Sets the time at which the lock that is being kept is left to lapse.

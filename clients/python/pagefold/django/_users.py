@@ -1,0 +1,57 @@
+"""A view reads its user inside its transaction, as under `ATOMIC_REQUESTS`, though a decorator has loaded that before."""
+
+import copy
+from collections.abc import Collection
+from typing import Any
+
+from django.db.models import Model
+from django.db.models.signals import post_init, post_save
+from django.dispatch import receiver
+
+from ._objects import BORN_IN
+
+# The values of a user's fields as they were loaded, apart from those that have been saved since.
+_LOADED = "pagefold_loaded"
+
+
+@receiver(post_init)
+def _note_loaded(sender: type, instance: Model, **_: object) -> None:
+    if hasattr(sender, "USERNAME_FIELD"):
+        values = {name: copy.deepcopy(it) if type(it) in (dict, list) else it for name, it in vars(instance).items()}
+        del values["_state"]
+        vars(instance._state)[_LOADED] = values
+
+
+@receiver(post_save)
+def _note_saved(instance: Model, update_fields: Collection[str] | None = None, **_: object) -> None:
+    if loaded := getattr(getattr(instance, "_state", None), _LOADED, None):
+        fields = instance._meta.concrete_fields
+        unsaved = [it.attname for it in fields if update_fields and {it.name, it.attname}.isdisjoint(update_fields)]
+        vars(instance._state)[_LOADED] = {name: loaded[name] for name in unsaved if name in loaded}
+
+
+def stored_user(request: object) -> Model | None:
+    user = getattr(request, "user", None)
+    return getattr(user, "_wrapped", user) if isinstance(user, Model) and not user._state.adding else None
+
+
+def refresh(instance: Any, seen: set[int]) -> None:
+    """Brings an object and its loaded relations up to date. What the program has set on it stays, unless the row has changed."""
+    if id(instance) in seen or instance._state.adding:
+        return
+    seen.add(id(instance))
+    state, relations = vars(instance), instance._state.fields_cache
+    loaded = vars(instance._state).get(_LOADED, {})
+    fields = [it for it in instance._meta.concrete_fields if it.attname in state]
+    rows = type(instance)._base_manager.db_manager(instance._state.db).filter(pk=instance.pk)
+    for row in rows.values(*(it.attname for it in fields)):
+        for field in fields:
+            if field.attname not in loaded or loaded[field.attname] != row[field.attname]:
+                loaded.pop(field.attname, None)
+                setattr(instance, field.attname, row[field.attname])
+    state.pop("_prefetched_objects_cache", None)
+    for name, related in relations.copy().items():
+        if related is None or BORN_IN in vars(related._state):
+            del relations[name]
+        else:
+            refresh(related, seen)
