@@ -8,7 +8,7 @@ pagefold.load({ files: "shop.db=shop", writers: "many" });
 
 const db = new Database("shop.db");
 
-// It runs beside other writers, and is called again if it loses a conflict.
+// It is called once, and can't lose a conflict.
 pagefold.transaction(db, () => {
   db.exec("CREATE TABLE IF NOT EXISTS visits(client TEXT)");
   db.prepare("INSERT INTO visits VALUES (?)").run("node");
