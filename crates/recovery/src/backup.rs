@@ -23,15 +23,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::histories::describe;
 use crate::lock::{Activity, Lock};
+use crate::prune::{doomed, prune};
 use crate::remembering::Remembering;
 use crate::runs::{Idle, Run};
 use crate::scrub::{Cursor, is_due, is_small};
-use crate::survey::{BACKUP_MARKER, SHUTS_OUT_VERSION_3, Survey};
+use crate::survey::{BACKUP_MARKER, SHUTS_OUT_VERSION_3, SHUTS_OUT_VERSION_4, Survey};
 use crate::twins::Successors;
 use crate::{Cluster, Error, Progress, SHARED_FOLDERS, clock, copy_shared};
 
 const PARALLEL_DATABASES: usize = 16;
-const PARALLEL_DELETES: usize = 16;
 /// A pack can vanish under a backup when its database changes owner, or a fork lets go of it.
 const ATTEMPTS: usize = 5;
 const RENEW_LOAN_EVERY: Duration = Duration::from_secs(15);
@@ -89,6 +89,8 @@ pub async fn backup(
         while lock.is_opposed().await? {
             sleep(WAIT_FOR_LOCK).await;
         }
+        // First, since a notice is gone once its packs are.
+        let doomed = doomed(to).await?;
         let before = Survey::of(to).await?;
         let is_own = match cluster.get_range(lock.name(), 0..1).await {
             Ok(_) => true,
@@ -118,6 +120,8 @@ pub async fn backup(
         to.put(BACKUP_MARKER, Bytes::from_static(b"This is a backup. `pagefold recover` reads it.\n"))
             .await?;
         Folder::fence(to, SHUTS_OUT_VERSION_3).await?;
+        to.put(SHUTS_OUT_VERSION_4, Bytes::from_static(b"An older `pagefold` would harm this backup.\n"))
+            .await?;
         // The checkpoint of a dropped database is no later than its drop.
         let last_seen = before.all().map(|it| it.through).chain(before.runs.last().map(|it| it.began)).max();
         let now = clock::advance(to, now, last_seen).await?;
@@ -126,7 +130,7 @@ pub async fn backup(
             to,
             lock: &lock,
             before: &before,
-            copies: Copies::of(before.all()),
+            copies: Copies::without(before.all(), doomed),
             now,
             verify,
             is_current: shortfall.is_none(),
@@ -336,8 +340,9 @@ impl Pass<'_> {
         // A recovery takes its checkpoint on an admin's word, so nothing that a source says under one id makes up for
         // what the backup has under another. That is retired, and is built on only until the new id has its own.
         let is_known = earlier.iter().any(|(has, old)| is_continued(*has) && old.id == source.id);
-        let is_built_on =
-            |has: Has, old: &Checkpoint| is_continued(has) && (old.id == source.id || !is_known);
+        let is_built_on = |has: Has, old: &Checkpoint| {
+            is_continued(has) && (old.id == source.id || !is_known) && !self.copies.is_at_risk(old)
+        };
         // Older history that turns out to be damaged is put together with the new in another way.
         let new = loop {
             let continued = earlier.iter().filter(|(has, old)| is_built_on(*has, old)).map(|(_, old)| old);
@@ -509,11 +514,16 @@ impl Pass<'_> {
     async fn replace(&self, origin: DatabaseId, kept: &[Checkpoint]) -> Result<(), Error> {
         self.lock.check()?;
         let kept = &Vec::from_iter(kept.iter().map(|checkpoint| self.as_stored(checkpoint)));
+        let mut has_stored = false;
         for checkpoint in kept {
             let mut folder = self.before.folder(checkpoint.id);
             if self.is_due(&checkpoint.id.to_string()) || !folder.has(checkpoint) {
                 folder.store(self.to, checkpoint).await?;
+                has_stored = true;
             }
+        }
+        if has_stored {
+            self.lock.confirm().await?;
         }
         let ancestors = kept.iter().flat_map(|it| it.ancestors().iter().chain([&it.id])).copied();
         for id in self.before.ids_of(origin).chain(ancestors).collect::<BTreeSet<_>>() {
@@ -584,30 +594,4 @@ impl Pass<'_> {
     fn problem(&self, problem: String) {
         self.done.borrow_mut().problems.push(problem);
     }
-}
-
-/// Deletes the packs that no checkpoint lists, unless another backup is at work or a checkpoint is missing.
-async fn prune(to: &Remembering, lock: &Lock<'_>) -> Result<(), Error> {
-    if lock.is_opposed().await? {
-        return Ok(());
-    }
-    let survey = Survey::of(to).await?;
-    if survey.unreadable(false).next().is_some() {
-        return Ok(());
-    }
-    to.list_packs(&survey).await?;
-    let needed: BTreeSet<_> = survey.all().flat_map(Checkpoint::layers).collect();
-    for home in to.folders().await?.iter().filter_map(|folder| folder.parse::<DatabaseId>().ok()) {
-        let is_garbage = |name: &String| {
-            LayerFolder::of_pack(home, name)
-                .is_some_and(|it| !needed.contains(&it) || !name.ends_with(".pack"))
-        };
-        let garbage = to.list(&home.to_string()).await?.into_iter().map(|pack| pack.name).filter(is_garbage);
-        let delete = async |name: String| {
-            lock.check()?;
-            Ok::<_, Error>(to.delete(&name).await?)
-        };
-        stream::iter(garbage).map(delete).buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
-    }
-    Ok(())
 }

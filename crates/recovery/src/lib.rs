@@ -9,6 +9,7 @@ mod clock;
 mod cluster;
 mod histories;
 mod lock;
+mod prune;
 mod recover;
 pub mod region;
 mod remembering;

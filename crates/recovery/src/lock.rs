@@ -3,13 +3,17 @@
 //! Any number may copy at once, and one deletes only while none copies. Each stores an object to say what it is doing,
 //! and then looks for the other kind. The objects are stored again and again, and one that has stood still is taken
 //! for that of a killed run, going by the store's clock alone.
+//!
+//! It may only be paused, so nothing rests on that. A run that copies also stores a *badge*, once. Whoever takes it for
+//! dead deletes that, and then reads the checkpoints. The run stores a checkpoint, and then looks for its badge before it
+//! counts on that checkpoint. For a run that is paused as it deletes, see `prune`.
 
 use std::cell::Cell;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use pagefold_store::PackStore;
+use pagefold_store::{PackError, PackStore};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -18,6 +22,7 @@ use crate::Error;
 pub const FOLDER: &str = "backup/locks";
 /// Something to read, by which a cluster finds the lock in its own pack store.
 const CONTENT: Bytes = Bytes::from_static(b"\n");
+const BADGE: &str = "badge";
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,7 +60,11 @@ impl<'a> Lock<'a> {
     pub async fn take(store: &'a dyn PackStore, activity: Activity) -> Result<Self, Error> {
         let name = format!("{FOLDER}/{}-{:016x}", activity.name(), fastrand::u64(..));
         let lock = Self { store, activity, name, renewed: Some((Instant::now(), SystemTime::now())).into() };
-        lock.renew().await.map(|()| lock)
+        lock.renew().await?;
+        if activity == Activity::Copying {
+            store.put(&badge_of(&lock.name), CONTENT).await?;
+        }
+        Ok(lock)
     }
 
     pub fn name(&self) -> &str {
@@ -80,6 +89,16 @@ impl<'a> Lock<'a> {
             .ok_or(Error::Refused("the backup stood still for too long; run it again".into()))
     }
 
+    /// Fails unless whoever deletes packs has yet to read the checkpoints, and so will find all that this run has stored.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        match self.store.get(&badge_of(&self.name)).await {
+            Err(PackError::Missing(_)) => {
+                Err(Error::Refused("another run has taken this one for dead; run it again".into()))
+            }
+            found => Ok(found.map(drop)?),
+        }
+    }
+
     /// Whether another run is doing what this one must not overlap with.
     pub async fn is_opposed(&self) -> Result<bool, Error> {
         let locks = self.store.list(FOLDER).await?;
@@ -100,6 +119,11 @@ impl<'a> Lock<'a> {
                 is_opposed |= activity != self.activity;
             }
         }
+        if self.activity == Activity::Deleting && !is_opposed {
+            for badge in locks.iter().filter(|it| it.name.contains(BADGE)) {
+                self.store.delete(&badge.name).await?;
+            }
+        }
         Ok(is_opposed)
     }
 
@@ -116,6 +140,13 @@ impl<'a> Lock<'a> {
         let (outcome, ()) = tokio::join!(work.inspect(|_| done.notify_one()), renew);
         // One that is left behind only runs out.
         let _ = self.store.delete(&self.name).await;
+        if self.activity == Activity::Copying {
+            let _ = self.store.delete(&badge_of(&self.name)).await;
+        }
         outcome
     }
+}
+
+fn badge_of(lock: &str) -> String {
+    lock.replace(Activity::Copying.name(), BADGE)
 }

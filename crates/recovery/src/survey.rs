@@ -16,6 +16,9 @@ pub const BACKUP_MARKER: &str = "backup/README";
 /// No database has this id. A backup has a fence under it, since version 3's `backup` refuses a place with any fence.
 /// That command would keep only the last of a database's histories.
 pub const SHUTS_OUT_VERSION_3: DatabaseId = DatabaseId(0);
+/// Only version 4 reads this folder's name as an id, so only its `backup` finds a fence there, and refuses the place. It
+/// would take later checkpoints for damaged, and delete them.
+pub const SHUTS_OUT_VERSION_4: &str = "checkpoints/+000000000000001/fence";
 
 /// Every checkpoint and watermark in a store.
 #[derive(Default)]

@@ -5,6 +5,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixDatagram};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -12,7 +14,7 @@ use pagefold_format::{DatabaseId, Locator};
 use pagefold_store::{PackError, PackStore};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -119,9 +121,39 @@ impl Contact {
                 Ok(outcome) => outcome.unwrap_or(Outcome::Unknown),
                 Err(_) => Outcome::Silent,
             },
-            Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Outcome::Gone,
+            // A firewall refuses in just the same way.
+            Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                match timeout_at(deadline, self.has_ended()).await {
+                    Ok(Ok(true)) => Outcome::Gone,
+                    _ => Outcome::Unknown,
+                }
+            }
             _ => Outcome::Unknown,
         }
+    }
+
+    /// Takes a name in the kernel, by which its server is known to run for as long as it keeps the result.
+    pub fn show_life(&self) -> io::Result<UnixDatagram> {
+        UnixDatagram::bind_addr(&self.sign_of_life()?)
+    }
+
+    fn sign_of_life(&self) -> io::Result<unix::SocketAddr> {
+        unix::SocketAddr::from_abstract_name(format!("pagefold-run-{:016x}", self.run))
+    }
+
+    /// Whether the very kernel that its server ran on says that this has ended.
+    async fn has_ended(&self) -> io::Result<bool> {
+        if !self.is_in_this_network() || UnixDatagram::unbound()?.connect_addr(&self.sign_of_life()?).is_ok()
+        {
+            return Ok(false);
+        }
+        // Version 5 takes no such name. A socket that is only bound, like this, is in the way of no server that starts.
+        for address in lookup_host(&self.address).await? {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+        }
+        Ok(true)
     }
 
     async fn connect(&self) -> io::Result<TcpStream> {

@@ -2,6 +2,9 @@
 //!
 //! Each commit group notes the name of a *mark*, an object with a random name that is put in the group's cell once. A
 //! server that does not find it stores nothing there, as if the pack store were down. So its commits stay in the log.
+//!
+//! A group that has been lost has no such note. So the first cell also has a *reminder* of each group whose cell is another,
+//! and each of those has one of the first group. A cell without any mark of a group is not new if there is a reminder of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -27,6 +30,7 @@ use crate::ownership::OwnershipRecord;
 use crate::single_flight::SingleFlight;
 use crate::sole_use::{self, Permission, SoleUse};
 
+const REMINDERS: &str = "cells";
 const CHECK_EVERY: Duration = Duration::from_secs(3);
 /// How long a server that finds a mark has to say so, before that counts as lost.
 const TO_OBJECT: Duration = Duration::from_secs(7);
@@ -71,6 +75,8 @@ pub struct Marked {
     /// The last for each group.
     findings: Mutex<BTreeMap<u16, Finding>>,
     checks: SingleFlight<u16, Result<Finding, PackError>>,
+    /// The pairs of marks beside which this server has seen to the reminders.
+    reminded: Mutex<BTreeSet<(String, String)>>,
 }
 
 impl Marked {
@@ -87,6 +93,7 @@ impl Marked {
             sole_use,
             findings: Mutex::default(),
             checks: SingleFlight::default(),
+            reminded: Mutex::default(),
         })
     }
 
@@ -104,8 +111,65 @@ impl Marked {
     pub async fn keep_checking(self: Arc<Self>) {
         loop {
             self.check_all().await;
-            sleep(CHECK_EVERY).await;
+            _ = futures::join!(sleep(CHECK_EVERY), timeout(CHECK_EVERY, self.leave_reminders()));
         }
+    }
+
+    /// Has the first cell and each other that this server has found its mark in remember one another.
+    async fn leave_reminders(&self) {
+        let leave = async |(number, finding): (u16, Finding)| {
+            let marks = (finding.mark()?, self.last_mark(0).await?);
+            if !self.reminded.lock().contains(&marks) {
+                let keeper = self.group_in(self.cell_of_group(number)).unwrap_or(number);
+                for name in [reminder(0, number), reminder(keeper, 0)] {
+                    if !self.has(&name).await? {
+                        self.put(&name, "That group's packs are in another cell.\n".into()).await?;
+                    }
+                }
+                self.reminded.lock().insert(marks);
+            }
+            Ok::<_, PackError>(())
+        };
+        let mut findings = self.findings.lock().clone();
+        findings.retain(|number, _| self.cell_of_group(*number) != self.cell_of_group(0));
+        for error in join_all(findings.into_iter().map(leave)).await.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "could not leave a reminder of a cell");
+        }
+    }
+
+    async fn last_mark(&self, number: u16) -> Result<String, PackError> {
+        let last = self.findings.lock().get(&number).cloned();
+        match last {
+            Some(finding) => finding.mark(),
+            None => self.check(number).await?.mark(),
+        }
+    }
+
+    /// Whether another cell remembers that a group has had a cell, and the one that it has now knows nothing of it.
+    async fn has_lost_cell(&self, group: &Group) -> Result<bool, PackError> {
+        let (own, first) = (self.cell_of_group(group.number), self.cell_of_group(0));
+        let marks_of = |number| format!("{MARKS}/{}", Locator::start_of(number));
+        let number = if own == first { 0 } else { group.number };
+        if self.cell_count() == 1 || !self.store.list(&marks_of(number)).await?.is_empty() {
+            return Ok(false);
+        }
+        let others = (0..self.cell_count()).filter(|cell| (*cell == first) != (own == first));
+        for keeper in Vec::from_iter(others.filter_map(|cell| self.group_in(cell))) {
+            if self.has(&reminder(keeper, number)).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fails if a group's cell is not the one that it has had. One whose commit store is down can't say.
+    pub async fn unless_any_cell_is_missing(&self) -> Result<(), Refusal> {
+        let check = async |group: Arc<Group>| match key(&group).get().await {
+            Ok(_) => self.mark_to_read(&format!("{}/", group.database_id(0))).await.map(drop),
+            Err(_) => Ok(()),
+        };
+        let passed = try_join_all(self.groups.all().into_iter().map(check)).await.map(drop);
+        passed.map_err(|error| Refusal::Unavailable(error.to_string()))
     }
 
     /// The mark of this server's home, while it is using that.
@@ -137,8 +201,10 @@ impl Marked {
             Ok(_) => self.check(group.number).await?.mark().map(drop),
             Err(_) => Ok(()),
         };
-        let passed = try_join_all(self.groups.all().into_iter().map(check)).await.map(drop);
-        passed.map_err(|error| Refusal::Unavailable(error.to_string()))
+        let passed = try_join_all(self.groups.all().into_iter().map(check)).await;
+        passed.map_err(|error| Refusal::Unavailable(error.to_string()))?;
+        self.leave_reminders().await;
+        Ok(())
     }
 
     /// For a recovery, which is an operator's word that this cluster takes the place of any that used the pack store before.
@@ -198,6 +264,16 @@ impl Marked {
         group: &Arc<Group>,
         source: &BTreeMap<DatabaseId, Version>,
     ) -> Result<(), Refusal> {
+        // A group that was lost too can't tell what its cell had.
+        if key(group).get().await?.is_none()
+            && self.has_lost_cell(group).await.map_err(|error| Refusal::Later(error.to_string()))?
+        {
+            return Err(Refusal::Invalid(format!(
+                "the servers do not find the cell of group {}. Check their mounts and --packs. If it is really lost, run \
+                 this again with --new-pack-store",
+                group.number
+            )));
+        }
         let (archive, mut after) = (self.archive_of(group), Some(group.database_id(0)));
         let check = async |record: &OwnershipRecord| {
             let folded = match archive.current_checkpoint(record.listing.id, record.label()).await {
@@ -406,6 +482,9 @@ impl Marked {
                 return Ok(Some(note.mark.clone()));
             }
         }
+        if self.has_lost_cell(group).await? {
+            return Ok(Some(accepted(group)));
+        }
         let mut verdict = self.sample(group).await?;
         if !notes.iter().flatten().any(Option::is_some) {
             // A group with no packs can't tell by itself, and so waits for any that is down.
@@ -587,6 +666,11 @@ pub async fn note_supervised(group: Arc<Group>) {
 /// The object by which an operator says that a store is a group's.
 fn accepted(group: &Group) -> String {
     format!("{MARKS}/{}/accepted", group.database_id(0))
+}
+
+/// The object in the cell of `keeper` which says that a group has another cell.
+fn reminder(keeper: u16, group: u16) -> String {
+    format!("{REMINDERS}/{}/{group}", Locator::start_of(keeper))
 }
 
 /// The object that has the name of the mark which took this one's place.

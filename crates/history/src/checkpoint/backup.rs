@@ -4,7 +4,7 @@
 //! window passes, counted from when the backup saw that its source had dropped it or gone on without it. Nothing that
 //! a source says of its windows or its times shortens that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pagefold_format::{Timestamp, Version};
@@ -58,19 +58,33 @@ impl From<Timestamp> for Now {
 
 /// The layers that a backup has, by their fingerprints: the name of each, and whether it is marked as damaged.
 #[derive(Default)]
-pub struct Copies(BTreeMap<u64, (LayerId, bool)>);
+pub struct Copies {
+    layers: BTreeMap<u64, (LayerId, bool)>,
+    /// The [`LayerFolder::rank`] of each name under which packs may be deleted at any time.
+    doomed: BTreeSet<u64>,
+}
 
 impl Copies {
     /// Those of these checkpoints.
     pub fn of<'a>(checkpoints: impl Iterator<Item = &'a Checkpoint>) -> Self {
+        Self::without(checkpoints, BTreeSet::new())
+    }
+
+    /// The same without the names that have these ranks, which are not given out either.
+    pub fn without<'a>(checkpoints: impl Iterator<Item = &'a Checkpoint>, doomed: BTreeSet<u64>) -> Self {
         let mut copies = BTreeMap::new();
         for manifest in checkpoints.map(|it| &it.manifest) {
-            for layer in &manifest.layers {
+            for layer in manifest.layers.iter().filter(|it| !doomed.contains(&LayerFolder(it.id).rank())) {
                 copies.entry(layer.fingerprint()).or_insert((layer.id, false)).1 |=
                     manifest.is_damaged(layer);
             }
         }
-        Self(copies)
+        Self { layers: copies, doomed }
+    }
+
+    /// Whether a checkpoint has a layer under such a name.
+    pub fn is_at_risk(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.layers().any(|layer| self.doomed.contains(&layer.rank()))
     }
 
     /// A source's checkpoint with the names that its layers have in the backup, or are to have. Two layers that differ
@@ -80,10 +94,13 @@ impl Copies {
         let manifest = &mut named.manifest;
         for layer in &mut manifest.layers {
             let fingerprint = layer.fingerprint();
-            let Some(&(id, is_damaged)) = self.0.get(&fingerprint) else {
+            let Some(&(id, is_damaged)) = self.layers.get(&fingerprint) else {
                 let serial = layer.id.serial.wrapping_mul(FINGERPRINT_DIGITS);
                 layer.id.serial = serial.wrapping_add(fingerprint % FINGERPRINT_DIGITS);
                 layer.id.host = None;
+                while self.doomed.contains(&LayerFolder(layer.id).rank()) {
+                    layer.id.serial = layer.id.serial.wrapping_add(1);
+                }
                 continue;
             };
             layer.id = id;
@@ -201,6 +218,11 @@ impl Checkpoint {
     /// What a backup keeps of a dropped database once its window has passed.
     pub fn expired(&self, now: Now) -> Self {
         self.tombstone(now.earliest)
+    }
+
+    /// Whether it has layers that protocol version 4 can't read.
+    pub fn is_reshaped(&self) -> bool {
+        self.manifest.is_reshaped()
     }
 
     /// Whether it lists a damaged layer, and does not say that it is damaged.

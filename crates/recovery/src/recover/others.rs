@@ -100,10 +100,9 @@ impl Recovery<'_> {
             Ok(_) => return Err(unexpected()),
             // A cell is down, or the server is of version 4 and makes no calls.
             Err(error @ pagefold_client::Error::Unavailable(_)) => {
-                self.warn(format!(
-                    "the old cluster's servers were not called, so make sure that they are down: {error}"
-                ));
-                return Ok(None);
+                return Ok(Some(format!(
+                    "The old cluster's servers were not called, so make sure that they are down: {error}."
+                )));
             }
             Err(error) => return Err(error.into()),
         };

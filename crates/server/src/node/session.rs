@@ -102,6 +102,11 @@ impl ClientSession {
                 ProtocolVersion::OLDEST
             )));
         }
+        if let Request::Cluster(Cluster::Recovery(step)) = &request
+            && let Err(refusal) = self.node.admit_old_recovery(version, step)
+        {
+            return reply.refuse(refusal);
+        }
         match request {
             Request::Authenticate(token) => self.authorization.show(token, &self.node.tenants),
             Request::Transaction(database, handle, request) => {

@@ -7,7 +7,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
+use std::os::unix::net::UnixDatagram;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -44,6 +45,7 @@ pub struct Calls {
     secret: Mutex<Option<Secret>>,
     /// The name of its contact, once that is stored.
     stored: Mutex<Option<String>>,
+    sign_of_life: OnceLock<UnixDatagram>,
 }
 
 /// Names any number of databases to a server, until a call fails.
@@ -104,6 +106,9 @@ impl Node {
     /// Stores it, unless it is there, in place of any that an earlier server in the same place has left.
     pub async fn store_contact(&self) -> Result<(), Refusal> {
         let contact = Contact::new(self.address.clone(), self.secret().await?, self.run.number());
+        if let Ok(sign) = contact.show_life() {
+            _ = self.calls.sign_of_life.set(sign);
+        }
         let bytes = postcard::to_extend(&contact, Vec::new()).expect("our own types can be encoded");
         let ((folder, start), store) = (contact.place(self.members.home.number), self.archive.pack_store());
         let name = format!("{start}{}", &blake3::hash(&bytes).to_hex()[..16]);

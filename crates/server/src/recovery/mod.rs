@@ -17,7 +17,7 @@ use pagefold_format::{DatabaseId, Locator, Version, words};
 use pagefold_history::{Archive, Checkpoint, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State};
-use pagefold_protocol::{Name, Refusal, version_4};
+use pagefold_protocol::{Name, ProtocolVersion, Refusal, version_4};
 
 pub use self::backups::Backups;
 pub use self::borrowers::Borrowers;
@@ -52,6 +52,29 @@ pub async fn examine(groups: &Groups, archive: &Archive, database: DatabaseId) -
 }
 
 impl Node {
+    /// Fails if a command of version 4 would recover where there may be checkpoints that it can't read. It would take
+    /// those for damaged, and bring back an earlier state for good.
+    pub fn admit_old_recovery(&self, version: ProtocolVersion, request: &Request) -> Result<(), Refusal> {
+        use Request::{Examine, Inventory, ListFolders, ListPacks, NoteBackup, ReadPack, Time};
+        let is_harmless = matches!(
+            request,
+            Inventory { .. }
+                | ListPacks { .. }
+                | ListFolders
+                | ReadPack { .. }
+                | Examine(_)
+                | NoteBackup { .. }
+                | Time
+        );
+        if is_harmless
+            || version >= ProtocolVersion::V5
+            || self.upgrade.oldest_admitted() < ProtocolVersion::V5
+        {
+            return Ok(());
+        }
+        Err(Refusal::Invalid("this `pagefold` is too old to recover in this cluster; upgrade it".into()))
+    }
+
     pub async fn answer_for_recovery(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
         let store = self.archive.pack_store();
         match version_4::read_recovery(request) {
@@ -63,7 +86,13 @@ impl Node {
                 self.actions.complete(&folder).await?;
                 return packs::list(store, &folder, &after).await;
             }
-            Request::ListFolders => return store.folders().await.map(Answer::Folders).map_err(packs::later),
+            Request::ListFolders => {
+                // A search of the whole store begins with this, and would take a bare mount point for an empty cell.
+                if let Some(marked) = self.marked.get() {
+                    marked.unless_any_cell_is_missing().await?;
+                }
+                return store.folders().await.map(Answer::Folders).map_err(packs::later);
+            }
             Request::ReadPack { name, range } => return packs::read(store, &name, range).await,
             Request::Examine(database) => {
                 return examine(&self.groups, &self.archive, database).await.map(Answer::Condition);
@@ -291,6 +320,9 @@ impl Node {
         let ownership = OwnershipRecord::of(&self.groups, database).await?.ok_or(Refusal::NoDatabase)?;
         if ownership.state != OwnershipState::Recovering {
             return Ok(());
+        }
+        if checkpoint.is_reshaped() {
+            self.require_upgrade(ProtocolVersion::V5, "a database with layers of this release").await?;
         }
         self.check_claims(&checkpoint, copied_to).await?;
         self.claim_for_recovery(checkpoint.origin(), database).await?;
