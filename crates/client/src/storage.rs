@@ -34,7 +34,7 @@ impl Admin {
     }
 
     /// Removes every byte that no kept version has from a database's packs, and from the servers' disks. The servers in
-    /// the report are those that did not answer.
+    /// the report are those that did not answer, and any follower.
     pub fn purge_expired(&self, name: &str) -> Result<Report, Error> {
         self.purge_by(name, storage::Request::Purge)
     }
@@ -54,10 +54,12 @@ impl Admin {
         let (database, mut report) = self.ask_of_storage(name, request(now))?;
         let (network, copies) = (&self.client.process()?.network, report.copies.get_or_insert_default());
         let request = Request::Cluster(Cluster::Forget(Forget { database, homes: copies.homes.clone() }));
+        let follower = copies.take_follower();
         let fails =
             |server: &str| !matches!(network.ask_at(server, &request, &mut network.deadline()), Ok(Ok(_)));
         let mut failures = for_each(&copies.servers, fails).into_iter();
         copies.servers.retain(|_| failures.next() == Some(true));
+        copies.servers.extend(follower);
         Ok(report)
     }
 

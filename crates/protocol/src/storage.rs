@@ -44,10 +44,18 @@ pub struct Copies {
     pub forks: Vec<Name>,
     /// How many others do, dropped ones included.
     pub other_forks: u32,
-    /// The servers, each of which is to be sent a [`Forget`].
+    /// The servers, each of which is to be sent a [`Forget`]. A follower is among them by its URL, so that a command
+    /// which knows of none fails and names it.
     pub servers: Vec<String>,
     /// What to send them.
     pub homes: Vec<DatabaseId>,
+}
+
+impl Copies {
+    /// Takes the URL of the cluster's follower out of the servers.
+    pub fn take_follower(&mut self) -> Option<String> {
+        self.servers.extract_if(.., |it| it.contains("://")).last()
+    }
 }
 
 /// Has one server delete what its disk cache has of packs that no longer exist.

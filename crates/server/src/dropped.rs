@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Dropped, Error, Folder, Presence};
+use pagefold_history::{Checkpoint, Dropped, Error, Folder, Presence};
 use pagefold_protocol::admin::{Listing, Manage};
 use pagefold_protocol::recovery::{self, Answer, Condition, State};
 use pagefold_protocol::{Name, Refusal};
@@ -76,7 +76,7 @@ impl Node {
         match request {
             recovery::Dropped::Clear(name) => {
                 allow(grant, &name, Access::Admin)?;
-                return Ok(Answer::Databases(self.clear(&name).await?, None));
+                return Ok(Answer::Databases(self.clear(grant, &name).await?, None));
             }
             recovery::Dropped::Order { database, at } => {
                 let (_, ownership) = find(database).await?;
@@ -151,7 +151,7 @@ impl Node {
     }
 
     /// Does now what the orphan scan would for a name's dropped databases, and lists those that it can't delete whole.
-    async fn clear(&self, name: &Name) -> Result<Vec<(Listing, State)>, Refusal> {
+    async fn clear(&self, grant: &Grant, name: &Name) -> Result<Vec<(Listing, State)>, Refusal> {
         let (mut left, mut known, mut after) = (Vec::new(), BTreeSet::new(), None);
         loop {
             let (databases, next) = self.inventory(after).await?;
@@ -163,31 +163,64 @@ impl Node {
             }
             after = next;
             if after.is_none() {
-                return self.unless_lost(name, &known).await.map(|()| left);
+                break;
             }
         }
-    }
-
-    /// Fails if a recovery would bring back a database of this name, whose id is none of those that the commit store has.
-    async fn unless_lost(&self, name: &Name, known: &BTreeSet<DatabaseId>) -> Result<(), Refusal> {
-        let others = Folder::read_all_but(self.archive.pack_store(), known).await.map_err(refusal::of)?;
-        let newest = || {
-            others.values().filter_map(|(_, found)| found.checkpoints.iter().max_by_key(|it| it.sequence()))
-        };
-        for last in newest().filter(|it| it.label.name == name.as_str() && !it.is_tombstone()) {
-            let is_recovered = others.get(&last.id).is_some_and(|(folder, _)| folder.is_fenced());
-            // Another cluster may have recovered it from this one, and a recovery here would take it from that cluster.
-            if last.ancestors().iter().any(|id| known.contains(id)) {
-                continue;
-            }
-            if !is_recovered && examine(&self.groups, &self.archive, last.id).await? == Condition::Lost {
+        for lost in self.lost_with_name(name, &known).await? {
+            // A follower recovers nothing, so there is no other way to reach a copy that has no name.
+            let is_copy = lost.mirrored_through().is_some() && self.region.copied_through().await?.is_some();
+            if !is_copy || self.catalog.listed(name).await? == Some(lost.id) {
                 return Err(Refusal::Invalid(format!(
                     "the pack store has a database named {name} that was lost with the commit store. To delete it, run \
-                     `pagefold recover`, and then this again"
+                     `pagefold recover`, and then this again. If that brings none back, add --release to it"
                 )));
             }
+            let forget = async { self.archive.drop_lost(lost.id).await.map_err(refusal::of) };
+            self.actions.record(grant, name, "drop", format!("id {}, for good", lost.id), forget).await?;
+            let (id, created) = (lost.id, lost.label.created);
+            left.push((
+                Listing { name: name.clone(), id, group: self.groups.number_of(id), created },
+                State::Destroyed,
+            ));
         }
-        Ok(())
+        Ok(left)
+    }
+
+    /// The databases of a name that a recovery would bring back, whose ids are none of those that the commit store has.
+    async fn lost_with_name(
+        &self,
+        name: &Name,
+        known: &BTreeSet<DatabaseId>,
+    ) -> Result<Vec<Checkpoint>, Refusal> {
+        let store = self.archive.pack_store();
+        let (others, mut lost) = (Folder::read_all_but(store, known).await.map_err(refusal::of)?, Vec::new());
+        for (folder, found) in others.values() {
+            let Some(last) = found.checkpoints.iter().max_by_key(|it| it.sequence()) else { continue };
+            // Another cluster may have recovered it from this one, and a recovery here would take it from that cluster.
+            if last.label.name == name.as_str()
+                && !last.is_tombstone()
+                && !last.ancestors().iter().any(|id| known.contains(id))
+                && !(folder.is_fenced() && self.has_successor(last).await.map_err(refusal::of)?)
+                && examine(&self.groups, &self.archive, last.id).await? == Condition::Lost
+            {
+                lost.push(last.clone());
+            }
+        }
+        Ok(lost)
+    }
+
+    /// Whether a fenced database has gone on under another id. A recovery may be refused or killed after its fence.
+    async fn has_successor(&self, fenced: &Checkpoint) -> Result<bool, Error> {
+        let store = self.archive.pack_store();
+        let claims = Vec::from_iter(Folder::list(store, fenced.origin()).await?.claims().iter().copied());
+        for id in claims.into_iter().filter(|id| *id != fenced.id) {
+            let mut folder = Folder::list(store, id).await?;
+            let found = folder.read(store).await?.checkpoints;
+            if found.first().is_some_and(|it| it.is_tombstone() || !folder.is_fenced()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Says whether something stays of a database that can't be brought back.

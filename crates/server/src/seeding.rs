@@ -239,6 +239,7 @@ impl Seeder {
                      store started, in case that has the name: {why}"
                 )));
             }
+            crate::region::unless_ties_are_lost(&self.groups, self.archive.pack_store()).await?;
             let after = self.read_count().await?;
             if !after.0.goes_on_from(&before) || after.1.breaks != began.breaks {
                 return Err(Refusal::Later("the commit store has just restarted or gone back".into()));

@@ -44,8 +44,9 @@ impl Node {
             (history.storage().await.map_err(refusal::of)?, Sight::of(history, &grant.databases));
         let mut copies = None;
         if let Request::Purge(_) | Request::PurgeRelative(_) = request {
-            let servers =
-                self.servers_with_copies().await?.into_iter().filter(|it| *it != self.address).collect();
+            self.region.read(&*self.groups.of(owner.ownership().listing.id).await?).await?;
+            let others = self.servers_with_copies().await?.into_iter().filter(|it| *it != self.address);
+            let servers = others.chain(self.region.follower_url()).collect();
             copies = Some(Copies { homes: storage.homes, servers, ..Copies::default() });
         }
         if let (Request::Purge(_), Some(copies)) = (request, &mut copies) {

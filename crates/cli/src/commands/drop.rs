@@ -3,6 +3,7 @@ use std::io::IsTerminal;
 use anyhow::{Context, Result, bail, ensure};
 use pagefold_client::{Action, Admin, Error, Name, Outcome};
 use pagefold_format::DatabaseId;
+use pagefold_recovery::region::visible_ties;
 
 use super::undrop::{actions_on, find_dropped};
 use crate::options::{admin, agrees};
@@ -55,6 +56,18 @@ pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
     if admin.exists(name.as_str()).with_context(unknown)? {
         output::print(format!("Another database has the name {name} now, and was not dropped."))?;
     }
+    let ties = visible_ties(&admin);
+    if let Some(source) = ties.followed() {
+        output::print(format!(
+            "It is copied afresh until it has been deleted in the source at {} too.",
+            source.url
+        ))?;
+    } else if let Some(follower) = ties.follower {
+        output::print(format!(
+            "The follower at {} keeps its copy unless this is run there too.",
+            follower.url
+        ))?;
+    }
     if left.is_empty() {
         return output::print(format!(
             "Dropped {name} for good. Any forks and backups of it keep their copies. Its last commits can also stay in \
@@ -85,8 +98,8 @@ fn delete(admin: &Admin, name: &Name) -> Result<bool> {
         Err(missing @ Error::NotFound(_)) => {
             // A group that is down may have it, which is another error than that none has.
             if dropped_ids(admin, name)?.is_empty() {
-                admin.clear(name.as_str())?;
-                return Err(missing.into());
+                let had_lost_copy = admin.clear(name.as_str())? && visible_ties(admin).followed().is_some();
+                return if had_lost_copy { Ok(true) } else { Err(missing.into()) };
             }
             // This may be the repeat of a command that has done its work, and whose answer was lost.
             let dropped = find_dropped(admin, name, None)?;

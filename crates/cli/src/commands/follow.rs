@@ -100,7 +100,13 @@ fn show(
 
 /// The cluster that the environment names, and a source that is waited for no longer than `timeout`.
 pub fn pair_with(url: &str, timeout: Duration) -> Result<Pair> {
-    let variable = |name| env::var(format!("PAGEFOLD_SOURCE_{name}")).ok().filter(|value| !value.is_empty());
+    let source = other_region("SOURCE", url, timeout).context("cannot use the source")?;
+    Ok(Pair::new(Cluster::new(source), Cluster::new(admin()?), |warning| output::warn(&[warning])))
+}
+
+/// The cluster at a URL, with any token and authorities that the variables of its `role` give.
+pub fn other_region(role: &str, url: &str, timeout: Duration) -> Result<Admin> {
+    let variable = |name| env::var(format!("PAGEFOLD_{role}_{name}")).ok().filter(|value| !value.is_empty());
     let own = Settings::from_env()?;
     let (token, token_file) = (variable("TOKEN"), variable("TOKEN_FILE").map(Into::into));
     let mut settings = Settings { url: url.into(), timeout: own.timeout.min(timeout), ..own.clone() };
@@ -109,8 +115,7 @@ pub fn pair_with(url: &str, timeout: Duration) -> Result<Pair> {
         (settings.token, settings.token_file) = (token, token_file);
     }
     settings.authorities = variable("CA").map(Into::into).or(own.authorities);
-    let source = Admin::new(Client::new(settings).context("cannot use the source")?);
-    Ok(Pair::new(Cluster::new(source), Cluster::new(admin()?), |warning| output::warn(&[warning])))
+    Ok(Admin::new(Client::new(settings)?))
 }
 
 /// Does some work, and does not wait for the requests that it leaves under way to a region that is down.

@@ -1,6 +1,9 @@
-use anyhow::ensure;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
 use pagefold_client::{Admin, Name};
 
+use super::follow::other_region;
 use crate::options::admin;
 use crate::output;
 
@@ -18,15 +21,23 @@ pub struct Args {
     /// The servers that have been stopped, or silent for an hour, will not return, and their disks are wiped. No purge asks them again
     #[arg(long, requires = "purge")]
     forget_stopped_servers: bool,
+    /// Leave the follower's copy alone, since you purge that yourself
+    #[arg(long, requires = "purge")]
+    this_region_only: bool,
 }
 
-pub fn run(Args { name, purge: is_purge, forget_stopped_servers }: Args) -> anyhow::Result<()> {
+pub fn run(
+    Args { name, purge: is_purge, forget_stopped_servers, this_region_only }: Args,
+) -> anyhow::Result<()> {
     let (admin, collecting) = (admin()?, output::spinner("collecting"));
     if forget_stopped_servers {
         admin.forget_stopped_servers(name.as_str())?;
     }
-    let notes =
-        if is_purge { purge(&admin, &name)? } else { admin.collect(name.as_str()).map(|()| Vec::new())? };
+    let notes = if is_purge {
+        purge(&admin, &name, this_region_only)?
+    } else {
+        admin.collect(name.as_str()).map(|()| Vec::new())?
+    };
     let info = admin.info(name.as_str())?;
     drop(collecting);
     let (size, stored) = (output::size(info.head.shape.file_size()), output::size(info.stored_bytes));
@@ -35,7 +46,7 @@ pub fn run(Args { name, purge: is_purge, forget_stopped_servers }: Args) -> anyh
 }
 
 /// Returns what is left, in words.
-fn purge(admin: &Admin, name: &Name) -> anyhow::Result<Vec<String>> {
+fn purge(admin: &Admin, name: &Name, this_region_only: bool) -> anyhow::Result<Vec<String>> {
     let report = admin.purge_expired(name.as_str())?;
     let mut copies = report.copies.unwrap_or_default();
     let mut notes = Vec::from_iter(
@@ -58,6 +69,7 @@ fn purge(admin: &Admin, name: &Name) -> anyhow::Result<Vec<String>> {
             copies.other_forks
         ));
     }
+    let follower = copies.take_follower().filter(|_| !this_region_only);
     copies.servers.sort();
     copies.servers.dedup();
     ensure!(
@@ -66,5 +78,13 @@ fn purge(admin: &Admin, name: &Name) -> anyhow::Result<Vec<String>> {
          If they are gone for good, wipe their disks and add --forget-stopped-servers",
         copies.servers.join(", ")
     );
+    if let Some(url) = follower {
+        let theirs =
+            other_region("FOLLOWER", &url, Duration::MAX).and_then(|admin| purge(&admin, name, true));
+        let theirs = theirs.with_context(|| {
+            format!("{name} is purged here, but not in the follower at {url} (to leave that out, add --this-region-only)")
+        })?;
+        notes.push(format!("The follower at {url} was purged too. {}", theirs.join(" ")));
+    }
     Ok(notes)
 }

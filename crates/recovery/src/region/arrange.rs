@@ -1,5 +1,6 @@
 //! Giving a database a copy, and dropping that along with it. Nothing here deletes a copy that has had a name, unless another
-//! has all of its commits: its drop can be undone for as long as its window says.
+//! has all of its commits or an operator has deleted the database in both regions: its drop can be undone for as long as its
+//! window says.
 
 use std::time::Duration;
 
@@ -47,7 +48,11 @@ impl Pair {
             if let Some(copy) = last_dropped(subject)
                 && let Some(at) = self.date_of_erasure(&subject.original, copy).await?
             {
-                self.follower.ask(Request::Redate(copy.id, at)).await?;
+                let id = copy.id;
+                if self.replaces_erased(subject, copy).await? {
+                    return Ok(self.follower.call(move |admin| admin.purge(id)).await?);
+                }
+                self.follower.ask(Request::Redate(id, at)).await?;
             }
             return Ok(());
         };
@@ -59,6 +64,14 @@ impl Pair {
             )),
             (at, _) => self.set_aside(copy, at.map(|at| (at, at))).await,
         }
+    }
+
+    /// Whether a dropped copy was made because an operator had deleted the last. It then has the date of that one's tombstone.
+    async fn replaces_erased(&self, subject: &Subject, copy: &Listing) -> Result<bool, Error> {
+        let erased = self.in_follower.erased_at(&self.follower, copy).await?;
+        Ok(subject.copies.iter().any(|(it, state)| {
+            it.id == copy.id && matches!(state, State::Dropped { at, .. } if Some(*at) == erased)
+        }))
     }
 
     async fn date_of_erasure(&self, original: &Original, copy: &Listing) -> Result<Option<Timestamp>, Error> {
@@ -154,7 +167,7 @@ impl Pair {
             }
             self.set_aside(copy, Some(dates)).await?;
         }
-        let (mut checkpoint, mut prefix) = (checkpoint?, None);
+        let (mut checkpoint, mut prefix, mut at) = (checkpoint?, None, dates.0);
         if let Some(copy) = subject.live_copy().or(last_dropped(subject)) {
             let own = last_checkpoint(&self.follower, copy.id).await?;
             let dropped = own.dropped().map(|it| it.at).unwrap_or_default();
@@ -163,23 +176,20 @@ impl Pair {
             }
             // Otherwise the old copy may have commits that the source has lost. It stays, as the earlier of two drops.
             prefix = (checkpoint.continues(&self.source, &own).await? == Has::Yes).then_some(copy.id);
-            let at = dates.0.max(Timestamp(dropped.0 + 1));
-            checkpoint.set_dropped(checkpoint.dropped().map(|it| Dropped { at, ..it }));
-            checkpoint.through = checkpoint.through.max(at);
+            at = at.max(Timestamp(dropped.0 + 1));
         }
-        // An operator may erase it in the follower first.
-        let is_erased = async || {
-            Ok::<_, Error>(self.in_follower.erased_at(&self.follower, original).await? >= Some(dates.0))
-        };
-        if is_erased().await? {
-            return Ok(());
-        }
+        // Deleting a copy is both its repair and half of an erasure. So it is made afresh, and goes when the original does.
+        let erased = self.in_follower.erased_at(&self.follower, original).await?;
+        checkpoint.through = checkpoint.through.max(at);
+        at = at.max(erased.unwrap_or_default());
+        checkpoint.set_dropped(checkpoint.dropped().map(|it| Dropped { at, ..it }));
         // A dropped database has no owner to send the last commits, but all of it is in packs.
         let turn = self.seeds.acquire().await;
         let id = self.adopt(original, &checkpoint, None).await?;
         drop(turn);
-        if is_erased().await? {
-            return self.follower.ask(Request::Abandon(id)).await.map(drop);
+        if self.in_follower.erased_at(&self.follower, original).await? > Some(at) {
+            self.follower.ask(Request::Abandon(id)).await?;
+            return Err(Error::Refused("its last copy has just been deleted".into()));
         }
         self.follower.ask(Request::Publish(id)).await?;
         // This fails if the id had been adopted before the drop, and so is live now. The next census sees to that.

@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use pagefold_protocol::admin::Listing;
-use pagefold_protocol::region::{Answer, Change, Overview, Request, Step};
+use pagefold_protocol::region::{Answer, Change, Overview, Request, Step, Ties};
 use tokio::sync::Semaphore;
 
 pub use self::follow::{Lag, follow};
@@ -107,6 +107,14 @@ impl Cluster {
     async fn ask_owner(&self, listing: &Listing, step: Step) -> Result<Answer, Error> {
         let Listing { name, id, .. } = listing.clone();
         Ok(self.call(move |admin| admin.region_step(&name, Some(id), step)).await?)
+    }
+}
+
+/// A cluster's ties to another region, or none if it does not say, as to a tenant's token.
+pub fn visible_ties(admin: &pagefold_client::Admin) -> Ties {
+    match admin.ask_region(None, Request::Describe) {
+        Ok(Answer::Overview(overview)) => overview.ties,
+        _ => Ties::default(),
     }
 }
 

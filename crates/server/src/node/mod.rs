@@ -269,6 +269,7 @@ impl Node {
             ("watermarks", watermarks.keep_raising().boxed()),
             ("recoveries", keep_listening(groups, archive, owners).boxed()),
             ("region", self.region.keep_watching(&self.members.home).boxed()),
+            ("ties", self.keep_ties_stored().boxed()),
             ("contact", self.keep_contact().boxed()),
             ("suspensions", self.keep_to_suspensions().boxed()),
             ("space", self.keep_sampling_space().boxed()),

@@ -29,6 +29,7 @@ pub use self::access::{LastCheck, OwnerPart};
 use self::guard::Guard;
 #[cfg(test)]
 pub use self::recovered::StoredTies;
+pub use self::recovered::unless_ties_are_lost;
 use self::source::Pins;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;
@@ -95,6 +96,12 @@ impl Region {
 
     fn ties(&self) -> Ties {
         self.ties.lock().clone()
+    }
+
+    /// Where the follower is, unless it has taken this cluster's place.
+    pub fn follower_url(&self) -> Option<String> {
+        let ties = self.ties();
+        ties.follower.filter(|_| !ties.is_fenced).map(|it| it.url)
     }
 
     /// Reads a group's record, and learns from it.

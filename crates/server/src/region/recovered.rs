@@ -1,20 +1,28 @@
 //! Keeping a cluster's identity and ties through the loss of its commit store.
 //!
-//! Each change of them is stored in every group's cell of the pack store. A recovery in place reads them before it brings a
-//! database back. The cluster is then the same follower, or the same source and one that has been down.
+//! They are kept in every group's cell of the pack store. A recovery in place reads them before it brings a database back, and
+//! until then none is created. The cluster is then the same follower, or the same source and one that has been down.
+
+use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::{DatabaseId, Locator};
 use pagefold_history::Folder;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::region::Ties;
-use pagefold_store::PackError;
+use pagefold_store::{PackError, PackStore};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
-use crate::groups::Group;
+use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::node::Node;
+use crate::ownership::OwnershipRecord;
 use crate::refusal;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The ties are put back this soon after the pack store has been replaced.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
 
 /// Who a cluster is to another region.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +42,51 @@ fn folder(group: u16) -> String {
 
 fn later(error: PackError) -> Refusal {
     Refusal::Later(format!("the pack store's record of the regions is out of reach: {error}"))
+}
+
+/// The newest ties of each cluster that has used a group's cell.
+async fn read_stored(store: &dyn PackStore, group: u16) -> Result<Vec<StoredTies>, Refusal> {
+    let (objects, mut stored) = (store.list(&folder(group)).await.map_err(later)?, Vec::<StoredTies>::new());
+    for object in objects.iter().rev().filter(|it| !it.is_unfinished()) {
+        if stored.iter().any(|newer| object.name.contains(&format!("/{:016x}-", newer.identity))) {
+            continue;
+        }
+        let bytes = store.get(&object.name).await.map_err(later)?;
+        stored.push(postcard::from_bytes(&bytes).map_err(|_| {
+            let name = &object.name;
+            refusal::damaged(format!(
+                "{name} is unreadable; delete it if no follower of this cluster was promoted"
+            ))
+        })?);
+    }
+    Ok(stored)
+}
+
+/// Whether the commit store has no ties and no database, as after its loss.
+async fn is_blank(groups: &Groups) -> Result<bool, Refusal> {
+    for group in groups.all() {
+        let databases = OwnershipRecord::key(&group, group.database_id(0)).following(1).await?;
+        if !databases.is_empty() || super::key(&group).get().await?.is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Fails if the commit store is blank, and the pack store is that of a source or a follower.
+pub async fn unless_ties_are_lost(groups: &Groups, store: &dyn PackStore) -> Result<(), Refusal> {
+    if store.list(&folder(0)).await.map_err(later)?.is_empty() || !is_blank(groups).await? {
+        return Ok(());
+    }
+    let stored = read_stored(store, 0).await?;
+    let peer = stored.iter().find_map(|it| it.ties.followed().or(it.ties.follower.as_ref()));
+    peer.map_or(Ok(()), |peer| {
+        Err(Refusal::Invalid(format!(
+            "the commit store is empty, and the pack store is that of a region which is paired with {}; run \
+             `pagefold recover`, or `pagefold promote --forget-follower` to end the pairing of a source",
+            peer.url
+        )))
+    })
 }
 
 impl Node {
@@ -57,31 +110,67 @@ impl Node {
         join_all(puts).await.into_iter().try_for_each(|put| put.map_err(later))
     }
 
+    /// Keeps the pack store's ties as new as the commit store's, and the other way round, until it is cancelled.
+    pub async fn keep_ties_stored(&self) {
+        let mut last = None::<((u64, usize), Instant)>;
+        loop {
+            let state = (self.region.ties().serial, self.groups.all().len());
+            let is_due =
+                |(done, at): (_, Instant)| done != state || state.0 > 0 && at.elapsed() > RENEW_EVERY;
+            if last.is_none_or(is_due) {
+                match self.compare_stored_ties().await {
+                    Ok(()) => last = Some((state, Instant::now())),
+                    Err(refusal) => tracing::debug!(%refusal, "could not store the ties to the other region"),
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn compare_stored_ties(&self) -> Result<(), Refusal> {
+        let compare = async |number| {
+            let stored = read_stored(self.archive.pack_store(), number).await?;
+            if stored.is_empty() && self.region.ties().serial == 0 {
+                return Ok(());
+            }
+            let (identity, ties) = (self.region_identity().await?, self.region.refresh().await?);
+            // Ties that a running server has put back in a new commit store are stored under the old identity.
+            match stored.iter().find(|it| it.identity == identity && it.ties.serial > ties.serial) {
+                Some(newer) => self.take_on(newer).await,
+                None if ties.serial == 0 || stored.iter().any(|it| it.ties == ties) => Ok(()),
+                None => self.store_ties().await,
+            }
+        };
+        let count = if self.region.ties().serial == 0 { 1 } else { usize::MAX };
+        let numbers = Vec::from_iter(self.groups.all().iter().take(count).map(|group| group.number));
+        join_all(numbers.into_iter().map(compare)).await.into_iter().collect()
+    }
+
     /// Before a `lost` database comes back from this pack store, takes on the ties of the cluster that had it.
     pub(super) async fn recover_ties(&self, lost: DatabaseId) -> Result<(), Refusal> {
-        let (store, mut stored) = (self.archive.pack_store(), Vec::<StoredTies>::new());
-        let objects = store.list(&folder(self.groups.number_of(lost))).await.map_err(later)?;
-        if objects.is_empty() {
+        let store = self.archive.pack_store();
+        let mut stored = read_stored(store, self.groups.number_of(lost)).await?;
+        if stored.is_empty() {
             return Ok(());
         }
         let found =
             async { Folder::list(store, lost).await?.read(store).await }.await.map_err(refusal::of)?;
         let Some(newest) = found.checkpoints.first() else { return Ok(()) };
-        for object in objects.iter().rev().filter(|it| !it.is_unfinished()) {
-            if stored.iter().any(|newer| object.name.contains(&format!("/{:016x}-", newer.identity))) {
-                continue;
-            }
-            let bytes = store.get(&object.name).await.map_err(later)?;
-            stored.push(postcard::from_bytes(&bytes).map_err(|_| {
-                let name = &object.name;
-                refusal::damaged(format!(
-                    "{name} is unreadable; delete it if no follower of this cluster was promoted"
-                ))
-            })?);
-        }
-        let (identity, ties) = (self.region_identity().await?, self.region.ties());
         // A follower has only copies, so any other database is from another cluster on this pack store.
         stored.retain(|it| it.ties.followed().is_none() || newest.mirrored_through().is_some());
+        self.take_on_own(&stored).await
+    }
+
+    /// The same for a blank commit store, before an operator's word on its follower.
+    pub(super) async fn recover_ties_if_blank(&self) -> Result<(), Refusal> {
+        if !is_blank(&self.groups).await? {
+            return Ok(());
+        }
+        self.take_on_own(&read_stored(self.archive.pack_store(), 0).await?).await
+    }
+
+    async fn take_on_own(&self, stored: &[StoredTies]) -> Result<(), Refusal> {
+        let (identity, ties) = (self.region_identity().await?, self.region.ties());
         let peers =
             |ties: &Ties| [&ties.source, &ties.follower].map(|peer| peer.as_ref().map(|it| it.identity));
         let is_ours = |it: &&StoredTies| {
@@ -94,9 +183,18 @@ impl Node {
             return Ok(());
         };
         if kept.identity != identity || kept.ties.serial > ties.serial {
-            key(&self.groups.first()).set(Some(kept)).await?;
-            self.region.learn(&kept.ties, None);
+            return self.take_on(kept).await;
         }
+        self.tell_groups().await
+    }
+
+    async fn take_on(&self, kept: &StoredTies) -> Result<(), Refusal> {
+        key(&self.groups.first()).set(Some(kept)).await?;
+        self.region.learn(&kept.ties, None);
+        self.tell_groups().await
+    }
+
+    async fn tell_groups(&self) -> Result<(), Refusal> {
         // A group that is down gets no database either.
         join_all(self.groups.all().iter().map(|group| self.region.tell(group))).await.swap_remove(0)
     }

@@ -114,7 +114,13 @@ impl Node {
         self.owner(database).ok_or(Refusal::NotOwner)
     }
 
-    async fn change_ties(&self, change: &Change, serial: Option<u64>) -> Result<Answer, Refusal> {
+    async fn change_ties(&self, change: &Change, mut serial: Option<u64>) -> Result<Answer, Refusal> {
+        if let (Change::ForgetFollower, Some(0)) = (change, serial)
+            && self.region.refresh().await?.serial == 0
+        {
+            self.recover_ties_if_blank().await?;
+            serial = Some(self.region.ties().serial);
+        }
         if let Change::Follow(source) = change {
             self.check_fit_to_follow(source).await?;
         }

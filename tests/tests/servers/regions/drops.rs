@@ -157,3 +157,40 @@ fn a_recovery_that_has_failed_in_the_source_holds_up_no_promotion() {
     run(&follower.url, "promote");
     assert_eq!(names(&follower), ["shop"]);
 }
+
+#[test]
+fn a_purge_reaches_the_follower_or_fails_and_names_it() {
+    let [source, mut follower] = followed();
+    assert!(attempt(&source.url, "gc shop --purge").unwrap_err().contains(&follower.url));
+    let following = Following::start(&source.url, &follower.url);
+    following.catch_up();
+    assert!(run(&source.url, "gc shop --purge").contains("was purged too"));
+    follower.kill();
+    super::assert_fails(&source.url, "gc shop --purge", &follower.url);
+    run(&source.url, "gc shop --purge --this-region-only");
+}
+
+#[test]
+fn a_dropped_copy_that_is_deleted_is_made_afresh_until_its_original_is_deleted_too() {
+    let [source, follower] = followed();
+    let following = Following::start(&source.url, &follower.url);
+    let dropped = || admin(&follower.url).list_dropped().unwrap().found.len();
+    run(&source.url, "drop shop");
+    crate::eventually("the drop was followed", || dropped() == 1);
+    following.catch_up();
+    drop(following);
+    run(&follower.url, "drop shop --forever --yes");
+    let _following = Following::start(&source.url, &follower.url);
+    crate::eventually("it was copied afresh", || dropped() == 1);
+    run(&source.url, "drop shop --forever --yes");
+    crate::eventually("it was deleted", || dropped() == 0);
+}
+
+#[test]
+fn the_sources_erasure_is_not_taken_for_one_in_the_other_region() {
+    let [source, follower] = followed();
+    run(&source.url, "drop shop --forever --yes");
+    run(&follower.url, "promote");
+    assert!(run(&follower.url, "log --cluster").contains("for good"));
+    run(&follower.url, "drop shop --forever --yes");
+}

@@ -270,3 +270,35 @@ fn a_group_that_is_added_to_a_source_knows_of_the_follower_before_it_has_a_datab
     });
     assert!(String::from_utf8_lossy(&record.unwrap()).contains(&follower.url));
 }
+
+#[test]
+fn a_region_that_has_lost_its_commit_store_creates_no_name() {
+    let [mut source, mut follower] = followed();
+    lose_commit_store(&mut follower);
+    assert_fails(&follower.url, "create late", "pagefold recover");
+    lose_commit_store(&mut source);
+    assert_fails(&source.url, "create late", "pagefold recover");
+    run(&source.url, "promote --forget-follower");
+    run(&source.url, "create late");
+}
+
+#[test]
+fn a_fence_outlasts_a_commit_store_from_before_the_follower() {
+    let [mut source, follower] = [(); 2].map(|()| Pagefold::serve());
+    source.open("shop").run("CREATE TABLE t AS SELECT 1 AS a");
+    crate::admin(&source.url).ask_region(None, Request::Describe).unwrap();
+    let (commits, old) = (source.data().join("commits"), source.path("old"));
+    source.kill();
+    assert!(std::process::Command::new("cp").arg("-a").args([&commits, &old]).status().unwrap().success());
+    source.start();
+    Following::start(&source.url, &follower.url).catch_up();
+    run(&follower.url, "promote");
+    source.kill();
+    std::fs::remove_dir_all(&commits).unwrap();
+    std::fs::rename(old, commits).unwrap();
+    source.start();
+    crate::eventually("it was fenced", || {
+        attempt(&source.url, "status").is_err_and(|it| it.contains("region"))
+    });
+    assert_fails(&source.url, "create late", "fenced");
+}
