@@ -200,7 +200,7 @@ impl Node {
             if last.label.name == name.as_str()
                 && !last.is_tombstone()
                 && !last.ancestors().iter().any(|id| known.contains(id))
-                && !(folder.is_fenced() && self.has_successor(last).await.map_err(refusal::of)?)
+                && (!folder.is_fenced() || !self.has_successor(last).await.map_err(refusal::of)?)
                 && examine(&self.groups, &self.archive, last.id).await? == Condition::Lost
             {
                 lost.push(last.clone());
