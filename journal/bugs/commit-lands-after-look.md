@@ -10,8 +10,8 @@ or in a forwarder's buffer, and was saved too. With `staleness=`, the look misse
 **Fix.** The process remembers the attempt, and asks again before its next snapshot of that database, on any connection. That snapshot is the newest. A server gives up a link after 30 s without
 an acknowledgement, which is half the time for which a client asks by default.
 
-**Still open.** Another process knows nothing of the attempt. Its look can still come first if a forwarder holds the commit, or if `PAGEFOLD_TIMEOUT` is under 10 s. Refusing commits that arrive
-after a silence was weighed, and would refuse those of every idle client. A time limit in the commit, by the owner's clock, is left to try.
+**What that left open.** Another process knows nothing of the attempt. Its look can still come first if a forwarder holds the commit, or if `PAGEFOLD_TIMEOUT` is under 10 s. Refusing commits that arrive
+after a silence was weighed, and would refuse those of every idle client. A time limit in the commit, by the owner's clock, [came next](unknown-commit-is-not-final.md).
 
 **Test.** `what_a_process_finds_after_a_commit_with_an_unknown_outcome_is_final`.
 

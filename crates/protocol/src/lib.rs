@@ -23,6 +23,7 @@ pub mod recovery;
 pub mod region;
 pub mod rows;
 mod settings;
+pub mod stopwatch;
 pub mod storage;
 pub mod transaction;
 pub mod usage;

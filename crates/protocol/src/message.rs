@@ -6,6 +6,7 @@ use pagefold_format::{DatabaseId, Label, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Comparison, Identity};
+use crate::stopwatch::Reading;
 use crate::{Handle, admin, transaction};
 
 /// What a client sends. `T` lets it encode a transaction's message from a reference.
@@ -86,6 +87,8 @@ pub enum Answer {
     Identity(Identity),
     /// For [`Request::Compare`].
     Compared(Comparison),
+    /// Sent under the id of no request, ahead of a link's first answer and then of one every few seconds.
+    Stopwatch(Reading),
 }
 
 impl From<transaction::Answer> for Answer {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::conditions::{Bases, Conditions};
 use crate::protection::{PagesWanted, Protection, SequenceUse};
 use crate::rows::{Acquire, GrantedLocks, Needs, PredicateLock, Rows, ValidationMode};
+use crate::stopwatch::Reading;
 use crate::{At, Handle};
 
 /// The most bytes of pages in one message. A commit of more is staged.
@@ -177,6 +178,8 @@ pub enum Request {
     CommitFrom(Commit, Box<Conditions>),
     /// As [`Request::Stage`], with the same.
     StageFrom(Batch, Bases),
+    /// As [`Request::CommitFrom`], but it gets [`Answer::Expired`] unless it is ordered before the owner's stopwatch shows this.
+    CommitBy(Commit, Box<Conditions>, Reading),
 }
 
 impl Request {
@@ -206,7 +209,7 @@ impl Request {
         use Request::*;
         match self {
             Commit(_) | CommitRows(..) | CommitLocked(..) | CommitSequences(..) | CommitDiscarding(..)
-            | CommitFrom(..) => true,
+            | CommitFrom(..) | CommitBy(..) => true,
             Begin { .. }
             | Fetch { .. }
             | Prefetch { .. }
@@ -644,6 +647,8 @@ pub enum Answer {
     },
     /// Whether the caller has a reservation.
     Reserved(bool),
+    /// The commit's turn came too late. It will never be saved, but a new attempt may be.
+    Expired,
 }
 
 impl Answer {
@@ -662,7 +667,8 @@ impl Answer {
             | Self::Lost(_)
             | Self::NotSaved(_)
             | Self::PredicateLocked
-            | Self::Reserved(_) => None,
+            | Self::Reserved(_)
+            | Self::Expired => None,
         }
     }
 }

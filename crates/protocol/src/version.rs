@@ -96,7 +96,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
 impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
-            Self::CommitFrom(..) | Self::StageFrom(..) => ProtocolVersion::V6,
+            Self::CommitFrom(..) | Self::CommitBy(..) | Self::StageFrom(..) => ProtocolVersion::V6,
             Self::ReportCosts(_) => V5,
             Self::BeginWriting { needs, .. } => needs.since(),
             Self::Acquire(acquire) => acquire.needs.since(),
@@ -135,6 +135,7 @@ impl Answer {
         match self {
             Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
             Self::Admin(admin::Answer::Present(_)) => V6,
+            Self::Stopwatch(_) | Self::Transaction(transaction::Answer::Expired) => V6,
             Self::Identity(_) | Self::Compared(_) | Self::Admin(admin::Answer::Examined(..)) => V5,
             Self::Admin(admin::Answer::Placement(_) | admin::Answer::Storage(_)) => V5,
             Self::Transaction(

@@ -37,7 +37,8 @@ pub(crate) fn without_bases<T: Borrow<transaction::Request>>(request: &Request<T
 
 fn step_without_bases(step: &transaction::Request) -> Option<transaction::Request> {
     match step {
-        transaction::Request::CommitFrom(commit, conditions) => {
+        transaction::Request::CommitFrom(commit, conditions)
+        | transaction::Request::CommitBy(commit, conditions, _) => {
             let conditions = Conditions { bases: Bases::default(), ..Conditions::clone(conditions) };
             Some(transaction::Request::commit(commit.clone(), conditions))
         }

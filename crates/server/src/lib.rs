@@ -20,6 +20,7 @@ mod demand;
 mod dropped;
 mod echoes;
 mod examiner;
+mod expiry;
 mod fullness;
 mod gauge;
 mod groups;

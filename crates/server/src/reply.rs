@@ -11,6 +11,7 @@ use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, transaction, version_4};
 
 use crate::budget::Charge;
+use crate::expiry::Expiry;
 use crate::overload::WorkPermit;
 use crate::region::LastCheck;
 use crate::stages::{Stage, StageTimer};
@@ -60,6 +61,8 @@ pub struct Reply {
     pub author: Author,
     /// And, for a commit, its room in the log.
     pub reservation: Option<Reservation>,
+    /// When it is too late to order that commit.
+    pub expiry: Expiry,
     /// A commit is acknowledged only if this allows it.
     pub last_check: Option<LastCheck>,
     pub timer: StageTimer,
@@ -82,6 +85,7 @@ impl Reply {
             grant: None,
             process: None,
             reservation: None,
+            expiry: Expiry::NEVER,
             last_check: None,
             timer: StageTimer::start(),
             traffic: None,

@@ -69,6 +69,8 @@ struct Active {
     transaction: Transaction,
     reservation: Reservation,
     advice: TransactionAdvice,
+    /// Whether it has made a commit whose outcome is unknown.
+    is_in_doubt: bool,
 }
 
 impl Default for State {
@@ -160,7 +162,7 @@ impl Connection {
     /// The same, but after a `fork` it is served by the parent's state, which must not be touched. This is for ending it.
     fn active_or_inherited(&mut self) -> Option<(&mut Transaction, TransactionContext<'_>)> {
         let State::Active(active) = &mut self.state else { return None };
-        let Active { transaction, reservation, advice } = &mut **active;
+        let Active { transaction, reservation, advice, .. } = &mut **active;
         Some((
             transaction,
             TransactionContext { session: &mut self.session, advice, reservation, busy_handler: None },
@@ -190,7 +192,7 @@ impl Connection {
             self.session.predictor = Default::default();
         }
         let (transaction, reservation) = (idle.begin(start), Reservation::default());
-        self.state = State::Active(Active { transaction, reservation, advice }.into());
+        self.state = State::Active(Active { transaction, reservation, advice, is_in_doubt: false }.into());
     }
 
     /// Drops it, without a word to the owner.
@@ -364,10 +366,20 @@ impl Connection {
         let ready = file.status().check();
         let (transaction, mut context) = self.require_active()?;
         let plan = ready.and_then(|()| Plan::new(transaction, &mut context));
-        plan.and_then(|plan| context.save(transaction, plan, busy_handler)).inspect_err(|error| {
-            context.note_failure(transaction, error);
-            transaction.fail(error.clone());
-        })
+        let result =
+            plan.and_then(|plan| context.save(transaction, plan, busy_handler)).inspect_err(|error| {
+                context.note_failure(transaction, error);
+                transaction.fail(error.clone());
+            });
+        if let (Err(Error::Unknown(_)), State::Active(active)) = (&result, &mut self.state) {
+            active.is_in_doubt = true;
+        }
+        result
+    }
+
+    /// Whether it has a snapshot that one of its own commits may or may not have followed.
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(&self.state, State::Active(active) if active.is_in_doubt)
     }
 
     /// Fails if this transaction's view would not pass SQLite's integrity check. The next one's then will,

@@ -2,8 +2,11 @@
 //!
 //! An attempt is sent once. If its answer is lost, the client asks what became of it, and only when it is
 //! sure that nothing was saved does it make another attempt, under a new id.
+//!
+//! An attempt expires, by its owner's stopwatch, before the client stops asking. So once its outcome is called unknown, that
+//! can no longer change, whoever looks.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagefold_format::{CommitId, PageNo, PageSet};
 use pagefold_protocol::conditions::Conditions;
@@ -23,6 +26,13 @@ use crate::{At, BusyHandler, Error, cache};
 
 /// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
 const CUT_OFF_PART_BYTES: u64 = 4 << 20;
+
+/// What one commit's attempts share.
+struct Attempts {
+    wait_for_room: WaitForRoom,
+    /// How long the next may take to be ordered.
+    life: Duration,
+}
 
 impl TransactionContext<'_> {
     /// Carries out a plan.
@@ -165,13 +175,17 @@ impl TransactionContext<'_> {
         let retry = |retries: &mut Option<Deadline>, reason: &str| {
             retries.get_or_insert_with(|| network.deadline()).retry(reason)
         };
-        let (mut wait_for_room, mut holders_wait) = (WaitForRoom::default(), None);
+        let mut attempts =
+            Attempts { wait_for_room: WaitForRoom::default(), life: network.timeout.saturating_mul(2) };
+        let mut holders_wait = None;
         loop {
-            let outcome =
-                self.attempt(transaction, plan, &parcel, &makers, &mut wait_for_room, busy_handler)?;
+            let outcome = self.attempt(transaction, plan, &parcel, &makers, &mut attempts, busy_handler)?;
+            let wait_for_room = &mut attempts.wait_for_room;
             let was_cut_off = matches!(
                 outcome,
-                Outcome::Answered(Answer::NotSaved(_)) | Outcome::Again(Retry::Outage(_)) | Outcome::Lost(_)
+                Outcome::Answered(Answer::NotSaved(_) | Answer::Expired)
+                    | Outcome::Again(Retry::Outage(_))
+                    | Outcome::Lost(_)
             );
             let may_retry = match outcome {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
@@ -194,6 +208,7 @@ impl TransactionContext<'_> {
                     self.session.epoch = epoch;
                     retry(&mut retries, "the commit was interrupted")
                 }
+                Outcome::Answered(Answer::Expired) => Ok(()),
                 Outcome::Answered(_) | Outcome::Again(Retry::Recount(_)) => {
                     return Err(Error::Unknown(Error::unexpected_answer().to_string()));
                 }
@@ -227,7 +242,7 @@ impl TransactionContext<'_> {
         plan: &mut Plan,
         parcel: &Parcel,
         makers: &[EntryMaker],
-        wait_for_room: &mut WaitForRoom,
+        Attempts { wait_for_room, life }: &mut Attempts,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
         self.session.remote.notice_hang_up();
@@ -292,25 +307,44 @@ impl TransactionContext<'_> {
             discarded: discarded.map(Box::new),
             bases: file.read_set().bases(replaced.iter().map(PageNo)),
         };
-        let request = Request::commit(Commit { id, epoch, seen, footprint, writes, batches }, conditions);
+        let commit = Commit { id, epoch, seen, footprint, writes, batches };
         let network = &self.session.process.network;
         let mut deadline =
             network.deadline().with_work(network.timeout.saturating_mul(parts_cut_off(file, plan)));
+        let request = match self.session.remote.stopwatch(&mut deadline) {
+            Ok(Some(reading)) => Request::CommitBy(commit, conditions.into(), reading.after(*life)),
+            Ok(None) => Request::commit(commit, conditions),
+            Err(error) => return Ok(Outcome::Failed(error)),
+        };
+        let sent = Instant::now();
         let outcome = self.session.await_once(&request, !file.view().is_exact(), busy_handler, &mut deadline);
         self.advice.turn.note_answer();
         match outcome {
-            Outcome::Lost(_) => self.resolve(file, id).map(Outcome::Answered),
+            Outcome::Lost(_) => {
+                self.resolve(file, id, life.saturating_sub(sent.elapsed())).map(Outcome::Answered)
+            }
+            Outcome::Answered(Answer::Expired) => {
+                *life = sent.elapsed().max(*life).saturating_mul(2);
+                Ok(outcome)
+            }
             outcome => Ok(outcome),
         }
     }
 
-    fn resolve(&mut self, file: &FileState, id: CommitId) -> Result<Answer, Error> {
+    /// Asks what has become of an attempt, at least until it has expired, which it does after `life`.
+    fn resolve(&mut self, file: &FileState, id: CommitId, life: Duration) -> Result<Answer, Error> {
         let (database, epoch) = (self.session.remote.database(), self.session.epoch);
         let attempt = Sent { database, id, snapshot: file.snapshot().version, epoch };
-        let mut deadline = Deadline::after(3 * self.session.process.network.timeout);
-        self.session
-            .remote
-            .ask_until(&attempt.question(), &mut deadline)
+        let timeout = self.session.process.network.timeout;
+        let mut deadline = Deadline::after(life.max(timeout.saturating_mul(2)).saturating_add(timeout));
+        let answer = loop {
+            match self.session.remote.ask_until(&attempt.question(), &mut deadline) {
+                // After any other error the attempt has been barred, or would be refused for the same reason.
+                Err(Error::Unavailable(reason)) if deadline.retry(&reason).is_ok() => {}
+                answer => break answer,
+            }
+        };
+        answer
             .inspect_err(|_| self.session.process.unsettled.add(attempt))
             .map_err(|error| Error::Unknown(error.to_string()))
     }

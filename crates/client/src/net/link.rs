@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
 use pagefold_protocol::identity::{Identity, ServerId};
-use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response, transaction, version_4};
+use pagefold_protocol::stopwatch::Reading;
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Request, Response, transaction, version_4};
 use serde::Serialize;
 
 use super::health::Health;
@@ -52,6 +53,8 @@ struct State {
     health: Health,
     /// Whether the server has said that the token is no good, and has carried out no request since.
     is_denied: bool,
+    /// What the server's stopwatch last showed, and a time after that.
+    stopwatch: Option<(Reading, Instant)>,
     failure: Option<String>,
 }
 
@@ -71,6 +74,7 @@ impl Link {
             last_id: 0,
             health: Health::new(Instant::now()),
             is_denied: false,
+            stopwatch: None,
             failure: None,
         };
         let (state, broken) = (Mutex::new(state), AtomicBool::new(false));
@@ -84,6 +88,11 @@ impl Link {
     /// Who answers, unless it is too old to say.
     pub fn server(&self) -> Option<ServerId> {
         self.identity.as_ref().map(|identity| identity.server)
+    }
+
+    /// The least that the server's stopwatch shows now, if it has told of one.
+    pub fn stopwatch(&self) -> Option<Reading> {
+        lock(&self.state).stopwatch.map(|(reading, heard)| reading.after(heard.elapsed()))
     }
 
     /// Whether it leads to the server with this address, be that the one that was dialled or the one that it advertises.
@@ -353,6 +362,9 @@ impl State {
     fn put(&mut self, frame: Frame<Response>) -> Option<Thread> {
         match (frame.id, &frame.message) {
             (frame::ONE_WAY, Err(Refusal::Denied(_))) => self.is_denied = true,
+            (frame::ONE_WAY, Ok(Answer::Stopwatch(reading))) => {
+                self.stopwatch = Some((*reading, Instant::now()))
+            }
             (frame::ONE_WAY, _) | (_, Err(_)) => {}
             (_, Ok(_)) => self.is_denied = false,
         }

@@ -29,6 +29,7 @@ use self::unauthenticated::{UnauthenticatedPeer, UnauthenticatedPeers};
 use crate::authorization::Security;
 use crate::budget::Charge;
 use crate::contact::CALLING;
+use crate::expiry;
 use crate::groups::WATCHING;
 use crate::identity::Run;
 use crate::node::{ClientSession, Node};
@@ -54,6 +55,8 @@ const CONNECTION_BYTES: usize = (48 << 10) + frame::IDLE_BUFFER;
 const LONGEST_GAP: Duration = Duration::from_secs(30);
 /// Well within the time after which a client suspects its owner.
 const SIGN_OF_LIFE_EVERY: Duration = Duration::from_millis(100);
+/// How old a client's reading of the stopwatch may be as it gets an answer.
+const READING_EVERY: Duration = Duration::from_secs(5);
 /// After this many, the other connections of its reactor get a turn.
 const REQUESTS_IN_A_ROUND: usize = 16;
 
@@ -124,6 +127,7 @@ async fn serve(
         ciphertext,
         unopened: 0,
         reading_since: None,
+        stopwatch_shown: None,
         decoder: Decoder::default(),
         charge,
         large_frame: None,
@@ -186,6 +190,8 @@ struct Inbox<'a> {
     unopened: usize,
     /// Since when a long request has been coming with no sign of life in return. The client's probes wait behind it.
     reading_since: Option<Instant>,
+    /// When the client was last told what the stopwatch shows.
+    stopwatch_shown: Option<Instant>,
     decoder: Decoder,
     charge: Charge,
     /// For the part of the decoder's buffer that an idle one lacks.
@@ -403,9 +409,18 @@ impl Inbox<'_> {
         if known.is_none() && self.decoder.has_named_version() {
             self.outbox.send(&frame::GREETING[frame::MAGIC.len()..]);
         }
-        let handled =
-            frame?.map(|frame| self.client_session.handle(frame, version.expect("a frame has come")));
-        Ok(handled.is_some())
+        let Some((frame, version)) = frame?.zip(version) else { return Ok(false) };
+        // A client reads its socket only while it waits for an answer.
+        if frame.id != frame::ONE_WAY
+            && version >= ProtocolVersion::V6
+            && self.client_session.process.is_some()
+            && self.stopwatch_shown.is_none_or(|shown| shown.elapsed() > READING_EVERY)
+        {
+            self.stopwatch_shown = Some(Instant::now());
+            send_unasked(self.outbox, true, &Ok(Answer::Stopwatch(expiry::reading())));
+        }
+        self.client_session.handle(frame, version);
+        Ok(true)
     }
 }
 

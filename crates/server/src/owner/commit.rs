@@ -239,6 +239,7 @@ impl Batch {
             Acknowledgement(owner.clone(), receipt)
         };
         let acknowledgements = receipts.map(acknowledge).collect();
+        owner.first_expiry.set(state.unsaved.receipts.iter().map(|it| it.askers[0].0.expiry));
         owner.follow_history(&mut state);
         // Those who wait for these commits' pages come first: everyone behind them waits too.
         owner.proceed(state);

@@ -50,7 +50,9 @@ impl Decided {
         self.throttle.clone_from(&state.throttle);
         while let Some((waiter, decision)) = measure(self.throttle.as_deref(), || {
             let (past, has_time) = (InMemory(owner), || self.has_time());
-            state.sequencer.poll_while(&past, now, has_time, |it| it.take_room(&owner.history))
+            state.sequencer.poll_while(&past, now, has_time, |it| {
+                !it.reply.expiry.has_passed() && it.take_room(&owner.history)
+            })
         }) {
             let mut decider = Decider { owner, state, urgency: &mut self.urgency, now };
             if let Some((mut waiter, due)) = decider.act_on(decision, waiter) {
@@ -92,6 +94,7 @@ impl Decider<'_> {
                 } else if self.state.unsaved.is_back_to_back(waiter.caller.peer, self.now) {
                     self.hurry(Urgency::Usual);
                 }
+                self.owner.first_expiry.add(waiter.reply.expiry);
                 self.state.enqueue(&self.owner.history, effects, cargo, waiter);
                 return None;
             }
@@ -112,6 +115,7 @@ impl Decider<'_> {
                 refuse(Refusal::Later("another writer has converted its lock".into()))
             }
             Decision::CannotWait => refuse(Refusal::NoRoom),
+            Decision::NoRoom if waiter.reply.expiry.has_passed() => Due::Verdict(Ok(Answer::Expired)),
             Decision::NoRoom => refuse(log_is_full()),
             Decision::TooLarge(limit) => refuse(too_large(limit)),
             Decision::Malformed(why) => refuse(Refusal::Invalid(format!("the commit is malformed: {why}"))),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagefold_protocol::At;
+use pagefold_protocol::{At, Refusal};
 
 use super::Owner;
 use super::holders::Holder;
@@ -19,6 +19,12 @@ impl Owner {
     /// Carries out a step, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, limits: Limits, step: Step, reply: Reply) {
         self.work_time.count(|| match step {
+            Step::Read(Read::Begin { at: At::Latest, .. })
+            | Step::Turn(Turn::Begin { .. } | Turn::BeginWithRows { .. })
+                if self.first_expiry.has_passed() =>
+            {
+                reply.refuse(Refusal::Later("the commit store has yet to settle an earlier commit".into()))
+            }
             Step::Read(read) => self.handle_read(caller, read, reply),
             Step::Turn(turn) => self.handle_turn(caller, limits, turn, reply),
             Step::Commit(step) => self.handle_commit(caller, limits, step, reply),
@@ -110,7 +116,8 @@ impl Owner {
                     owner.stage(caller, limits, batch, bases, is_new, charge).await
                 })
             }
-            CommitStep::Save { commit, conditions } => {
+            CommitStep::Save { commit, conditions, expiry } => {
+                reply.expiry = expiry;
                 reply.timer.set_out(Path::Commit);
                 self.commit(caller, limits, commit, conditions, reply)
             }

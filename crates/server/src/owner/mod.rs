@@ -62,6 +62,7 @@ pub use self::tenure::locate;
 use self::turns::now;
 use self::waiter::{Cargo, Waiter};
 use crate::caller::{Caller, PeerId};
+use crate::expiry::FirstExpiry;
 use crate::keys::Upgrade;
 use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
@@ -98,6 +99,7 @@ pub struct Owner {
     state: SpinThenPark<Mutex<State>>,
     /// What the sequencer last said to [`Owner::is_full`].
     is_full: AtomicBool,
+    first_expiry: FirstExpiry,
     /// They are taken only under the lock of the state, so that none is between here and the sequencer.
     submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
     /// Those that first wait for [`OlderChanges`]. They too are taken only under the lock of the state.
@@ -233,6 +235,7 @@ impl Owner {
             forces_rows: turns.forces_rows,
             state,
             is_full: AtomicBool::new(false),
+            first_expiry: FirstExpiry::default(),
             submissions: Submissions::default(),
             deferred: Submissions::default(),
             settled: Notify::new(),

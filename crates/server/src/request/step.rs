@@ -17,6 +17,7 @@ use super::cost::{
     size_of_set,
 };
 use super::{Owed, Profile, Wait};
+use crate::expiry::Expiry;
 use crate::overload::{Size, Work};
 use crate::owner::Owner;
 
@@ -58,7 +59,7 @@ pub enum CommitStep {
     SetAside(PagesWanted),
     Changed(Version, Version),
     Stage { batch: Batch, bases: Bases, is_new: bool },
-    Save { commit: Commit, conditions: Conditions },
+    Save { commit: Commit, conditions: Conditions, expiry: Expiry },
     Resolve { id: CommitId, snapshot: Version, epoch: Epoch },
 }
 
@@ -211,6 +212,9 @@ impl Step {
             Request::Stage(batch) => Self::stage(batch, Bases::default(), false),
             Request::StageFrom(batch, bases) => Self::stage(batch, bases, false),
             Request::CommitFrom(commit, conditions) => Self::save(commit, *conditions, prices),
+            Request::CommitBy(commit, conditions, limit) => {
+                Self::save_by(commit, *conditions, Expiry::at(limit), prices)
+            }
             Request::StageNew(batch) => Self::stage(batch, Bases::default(), true),
             Request::Commit(commit) => Self::save(commit, Conditions::default(), prices),
             Request::CommitRows(commit, rows) => {
@@ -266,6 +270,10 @@ impl Step {
     }
 
     fn save(commit: Commit, conditions: Conditions, prices: Prices) -> (Self, Profile) {
+        Self::save_by(commit, conditions, Expiry::NEVER, prices)
+    }
+
+    fn save_by(commit: Commit, conditions: Conditions, expiry: Expiry, prices: Prices) -> (Self, Profile) {
         let Conditions { rows, sequences, discarded, is_exclusive, bases } = &conditions;
         let profile = Profile {
             // The application of one that insists on the exclusive lock hears if it fails.
@@ -278,7 +286,7 @@ impl Step {
                 + sequences.as_deref().map_or(0, |it| size_of_set(&it.pages) + it.row_bytes()),
             ..TURN.at(commit.footprint.snapshot)
         };
-        (Self::Commit(CommitStep::Save { commit, conditions }), profile)
+        (Self::Commit(CommitStep::Save { commit, conditions, expiry }), profile)
     }
 
     /// That of the commit which it makes, if it makes one.

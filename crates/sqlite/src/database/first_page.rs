@@ -13,6 +13,9 @@ const NOT_AS_SAVED: &str =
 const SKEWED: &str =
     "the schema is being loaded again after a failed read; reset any open statement, roll back and try again";
 
+const FROM_HEADER: [&str; 6] =
+    ["user_version", "application_id", "schema_version", "data_version", "page_count", "freelist_count"];
+
 impl Database {
     /// Why a statement that is starting must not run, if it is such a pragma and that copy is not true.
     pub(super) fn refusal_of_first_page(&mut self, host: &Host, statement: Statement<'_>) -> Option<Failure> {
@@ -27,6 +30,8 @@ impl Database {
             && (statement.is_pragma("page_count")
                 || statement.is_pragma("freelist_count")
                 || statement.is_pragma("schema_version") && self.connection.has_other_cookie());
-        (is_untrue && is_meant()).then(|| Failure::new(ffi::BUSY, NOT_AS_SAVED))
+        let is_in_doubt =
+            self.connection.is_in_doubt() && FROM_HEADER.iter().any(|name| statement.is_pragma(name));
+        ((is_untrue || is_in_doubt) && is_meant()).then(|| Failure::new(ffi::BUSY, NOT_AS_SAVED))
     }
 }

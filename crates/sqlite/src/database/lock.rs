@@ -372,7 +372,9 @@ impl Database {
         self.accounts().before_unlock(host.as_ref());
         host.filter(|host| self.machine.leaves_savepoint(host, host.others().next().is_some()))
             .inspect(|host| host.execute(c"BEGIN"));
-        let is_mixed = self.connection.has_outlived_journal() || self.connection.has_unproved_cache();
+        let is_mixed = self.connection.has_outlived_journal()
+            || self.connection.has_unproved_cache()
+            || self.connection.is_in_doubt();
         if is_mixed && level != ffi::LOCK_NONE {
             // The next use of a page then comes to the file, even if SQLite can't be made to call for those in its cache.
             host.filter(|host| host.running().nth(1).is_some()).inspect(Host::release_memory);

@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::identity::Comparison;
+use pagefold_protocol::stopwatch::Reading;
 use pagefold_protocol::{Answer, Request, frame, transaction};
 
 use super::{Outcome, Remote};
@@ -59,6 +60,15 @@ impl Remote {
             ready!(self.await_turn(&link, deadline))?;
         }
         Poll::Ready(self.send_over(link, request))
+    }
+
+    /// Finds the owner, and says what its stopwatch shows at least. One before version 6 has none.
+    pub fn stopwatch(&mut self, deadline: &mut Deadline) -> Result<Option<Reading>, Error> {
+        loop {
+            if let Poll::Ready(link) = self.link_for_snapshot(deadline) {
+                return link.map(|link| link.stopwatch());
+            }
+        }
     }
 
     /// Whether a transaction has been let through the gate, and its request goes out with the next poll.
