@@ -9,7 +9,9 @@ use tempfile::TempDir;
 use crate::{Pagefold, Release, output};
 
 const SHIFT_CLOCK: &str = "
+#include <fcntl.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -18,6 +20,10 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
     char seconds[32] = {0};
     if (clock == CLOCK_REALTIME && readlink(SHIFT, seconds, 31) > 0) now->tv_sec += atol(seconds);
     return failed;
+}
+int open64(const char *path, int flags, int mode) {
+    if (strstr(path, \"/random/boot_id\") && !access(SHIFT \"-boot\", F_OK)) path = SHIFT \"-boot\";
+    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }";
 
 /// A clock that can be set, and the `pagefold` program that goes by it.
@@ -48,6 +54,12 @@ impl WrongClock {
         let [next, shift] = ["next", "shift"].map(|name| self.0.path().join(name));
         std::os::unix::fs::symlink(seconds.to_string(), &next).unwrap();
         fs::rename(next, shift).unwrap();
+    }
+
+    /// Programs that start from now on are in another boot, and so can't measure the time since earlier ones ran.
+    pub fn reboot(&self) {
+        fs::write(self.0.path().join("shift-boot"), fs::read("/proc/sys/kernel/random/uuid").unwrap())
+            .unwrap();
     }
 
     /// The program.

@@ -1,11 +1,15 @@
 //! Where the time comes from.
 
+use std::fs::read_to_string;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use pagefold_format::Timestamp;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A machine's two clocks.
 pub trait Clock: Send + Sync + 'static {
@@ -14,6 +18,11 @@ pub trait Clock: Send + Sync + 'static {
 
     /// The time since some moment in this process. It never jumps.
     fn steady(&self) -> Duration;
+
+    /// A number for this boot of the machine, and the time since, if that is known. It never jumps either.
+    fn uptime(&self) -> Option<(u64, Duration)> {
+        None
+    }
 }
 
 /// The operating system's clocks.
@@ -27,6 +36,19 @@ impl Clock for SystemClock {
     fn steady(&self) -> Duration {
         static START: LazyLock<Instant> = LazyLock::new(Instant::now);
         START.elapsed()
+    }
+
+    fn uptime(&self) -> Option<(u64, Duration)> {
+        // A container may have a `/proc/uptime` of its own, or a clock with an offset, and yet the machine's boot id.
+        static BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {
+            let mut boot = read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+            let offsets = read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+            if offsets.contains(|it| ('1'..='9').contains(&it)) {
+                boot += &offsets;
+            }
+            Some(xxh3_64(boot.as_bytes()))
+        });
+        Some(((*BOOT)?, clock_gettime(ClockId::Boottime).try_into().ok()?))
     }
 }
 
@@ -60,6 +82,28 @@ impl Count {
     }
 }
 
+/// How the date stands to a steady clock. Only a step changes that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Course {
+    /// Tells one steady clock from another.
+    pub steady_clock: u64,
+    /// The date less that clock's time, in microseconds.
+    pub offset: i64,
+}
+
+/// One look at the date.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    pub date: Timestamp,
+    pub course: Course,
+    /// The first date that this server saw on that course.
+    pub unbroken_since: Timestamp,
+    /// Whether the date can be true.
+    pub is_possible: bool,
+    /// Whether no other machine's clock has been heard.
+    pub is_alone: bool,
+}
+
 /// What time it is, though this machine's wall clock may be wrong.
 ///
 /// Commits get the [`date`](Self::date). A wait begins at the [`latest`](Self::latest) time that it may be, and is over
@@ -68,9 +112,12 @@ pub struct TrustedClock {
     clock: Arc<dyn Clock>,
     /// The wall clock at the server's start. Counted on, it is what that would show if it had not jumped since.
     started: Count,
+    /// Tells this from other trusted clocks.
+    run: u64,
     evidence: Mutex<Evidence>,
     /// Whether another machine has given evidence.
     is_seconded: AtomicBool,
+    last_reading: Mutex<Option<Reading>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,6 +127,8 @@ struct Evidence {
     possible: Option<Count>,
     /// The middle one of three or more machines' clocks.
     majority: Option<Count>,
+    /// This machine's clock, when that overruled it. It stays overruled until it steps.
+    overruled: Option<Count>,
     /// This machine's clock, when two others' reports last bore it out. Those may have been dead servers' last.
     borne_out: Option<Count>,
 }
@@ -87,7 +136,14 @@ struct Evidence {
 impl TrustedClock {
     pub(crate) fn new(clock: Arc<dyn Clock>) -> Self {
         let started = Count::new(clock.wall(), &*clock);
-        Self { clock, started, evidence: Mutex::default(), is_seconded: false.into() }
+        Self {
+            clock,
+            started,
+            run: fastrand::u64(..),
+            evidence: Mutex::default(),
+            is_seconded: false.into(),
+            last_reading: None.into(),
+        }
     }
 
     /// Takes a time that another machine's clock has shown.
@@ -97,22 +153,37 @@ impl TrustedClock {
     }
 
     /// Takes what some other clocks have just shown, one for each machine.
-    pub fn compare_with(&self, mut others: Vec<Timestamp>) {
+    pub fn compare_with(&self, others: Vec<Timestamp>) {
+        self.compare_within(others, OLDEST_WORD);
+    }
+
+    /// The same, for word that is no older than `age`.
+    pub fn compare_within(&self, mut others: Vec<Timestamp>, age: Duration) {
+        let (at, wall, date) = (self.clock.steady(), self.clock.wall(), self.date());
+        // After a pause, the word is old and those three do not fit together.
+        if self.clock.steady() > at + SKEW / 10 {
+            return;
+        }
         // Of two clocks, either may be the wrong one.
         let is_majority = others.len() > 1;
-        others.extend(is_majority.then(|| self.clock.wall()));
+        others.extend(is_majority.then_some(wall));
         others.sort_unstable();
-        if let Some(middle) = others.get(others.len() / 2).map(|time| Count::new(*time, &*self.clock)) {
-            // One look may miss a machine.
-            if is_majority || self.majority().is_none() {
-                // Word that is ahead of the wall clock, old as it is, shows that to be behind by even more.
-                let age =
-                    if middle.time > after(self.clock.wall(), SKEW) { OLDEST_WORD } else { Duration::ZERO };
-                let possible = Count { time: after(middle.time, age), ..middle };
-                let mut evidence = self.evidence.lock();
-                (evidence.possible, evidence.majority) = (Some(possible), is_majority.then_some(middle));
-            }
+        let Some(&middle) = others.get(others.len() / 2) else { return };
+        let is_overruled = are_far_apart(date, wall) && !are_far_apart(date, middle);
+        // One look may miss a machine.
+        if !is_majority && (is_overruled || self.recent(|it| it.majority).is_some()) {
+            return;
         }
+        // Word is always a little old, so a count that it allows for is nearer the truth.
+        let is_allowed = is_overruled && (middle..=after(middle, age + SKEW)).contains(&date);
+        let time = if is_allowed { date } else { middle };
+        // Word that is ahead of the wall clock, old as it is, shows that to be behind by even more.
+        let possible = if middle > after(wall, SKEW) { after(middle, OLDEST_WORD) } else { middle };
+        let mut evidence = self.evidence.lock();
+        evidence.possible = Some(Count { time: possible, at });
+        evidence.overruled = (is_majority && are_far_apart(time, wall)).then_some(Count { time: wall, at });
+        let time = if evidence.overruled.is_some() { time } else { wall };
+        evidence.majority = is_majority.then_some(Count { time, at });
     }
 
     /// Takes what some other clocks have shown, one for each machine, however long ago. If two agree with the wall
@@ -130,11 +201,19 @@ impl TrustedClock {
     }
 
     fn majority(&self) -> Option<Timestamp> {
-        self.if_recent(self.evidence.lock().majority?)
+        let (Evidence { majority, overruled, .. }, clock) = (*self.evidence.lock(), &*self.clock);
+        let still_is = overruled.is_some_and(|it| !are_far_apart(it.now(clock), clock.wall()));
+        majority.filter(|it| still_is || it.age(clock) < MOST_DISAGREEMENT).map(|it| it.now(clock))
     }
 
-    fn if_recent(&self, count: Count) -> Option<Timestamp> {
+    fn recent(&self, which: impl Fn(&Evidence) -> Option<Count>) -> Option<Timestamp> {
+        let count = which(&self.evidence.lock())?;
         (count.age(&*self.clock) < MOST_DISAGREEMENT).then(|| count.now(&*self.clock))
+    }
+
+    /// Whether it has been compared with two live machines.
+    pub fn has_majority(&self) -> bool {
+        self.majority().is_some()
     }
 
     /// Whether the wall clock is too far from a time for both to be of the present.
@@ -145,7 +224,7 @@ impl TrustedClock {
     /// The wall clock, unless most machines agree that it is far off.
     pub fn date(&self) -> Timestamp {
         let wall = self.clock.wall();
-        let agreed = self.majority().or_else(|| self.if_recent(self.evidence.lock().borne_out?));
+        let agreed = self.majority().or_else(|| self.recent(|it| it.borne_out));
         agreed.filter(|time| are_far_apart(*time, wall)).unwrap_or(wall)
     }
 
@@ -159,9 +238,30 @@ impl TrustedClock {
         self.date().min(self.started.now(&*self.clock))
     }
 
-    /// The wall clock at the server's start, and the microseconds that have passed since.
-    pub(crate) fn run(&self) -> (Timestamp, u64) {
-        (self.started.time, micros(self.started.age(&*self.clock)))
+    /// The date, with what shows whether it has stepped.
+    pub(crate) fn read(&self) -> Reading {
+        let uptime = || self.clock.uptime().unwrap_or_else(|| (self.run, self.started.age(&*self.clock)));
+        let mut last = self.last_reading.lock();
+        let (date, course) = loop {
+            let ((steady_clock, before), date) = (uptime(), self.date());
+            // A pause between the two would pass for a step.
+            if uptime().1.saturating_sub(before) < SKEW / 10 {
+                break (date, Course { steady_clock, offset: date.0.wrapping_sub(micros(before)) as i64 });
+            }
+        };
+        let unbroken = last.filter(|it| it.course.offset.abs_diff(course.offset) <= micros(SKEW));
+        *last.insert(Reading {
+            date,
+            course,
+            unbroken_since: unbroken.map_or(date, |it| it.unbroken_since),
+            is_possible: date >= EARLIEST_DATE,
+            is_alone: self.is_alone(),
+        })
+    }
+
+    /// Looks for a step of the date. The sooner one is seen, the fewer times it puts in doubt.
+    pub fn watch(&self) {
+        self.read();
     }
 
     /// The latest that it may be, even if the wall clock is behind.

@@ -10,6 +10,7 @@ use crate::cells::OtherCells;
 use crate::clock::after;
 use crate::leaps::Leaps;
 use crate::misdating::Misdated;
+use crate::steps::Steps;
 use crate::{Error, History, LapseRecord, Origin};
 
 /// A database's settings, by name. The history keeps them, and does not look into them.
@@ -51,6 +52,8 @@ pub(crate) struct Extras {
     pub misdated: Vec<Misdated>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leaps: Option<Leaps>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub steps: Option<Steps>,
     #[serde(skip_serializing_if = "OtherCells::is_empty")]
     pub cells: OtherCells,
     #[serde(skip_serializing_if = "Option::is_none")]

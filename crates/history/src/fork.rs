@@ -57,7 +57,7 @@ impl History {
         manifest.extras = manifest.extras.for_fork(version);
         manifest.extras.origins = self.origins_for_fork(&commit);
         self.save_backdating(&mut manifest);
-        self.save_leaps(&mut manifest);
+        self.save_steps(&mut manifest);
         change(&mut manifest);
         let mut ops = manifest.borrow_layers(child);
 

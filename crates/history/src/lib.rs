@@ -63,6 +63,7 @@ mod sightings;
 mod spin_then_park;
 mod stage;
 mod state;
+mod steps;
 mod sweep;
 mod time;
 mod verify;

@@ -135,7 +135,10 @@ impl History {
         let backdated = self.unsaved_backdating().unwrap_or_default();
         let link =
             Link { term: self.term, follows: (previous == self.inherited).then_some(self.inherited_commit) };
-        let value = keys::encode_followed(&logged, authors.as_ref(), &(backdated, link));
+        let value = match self.steps_to_log(first.commit.version) {
+            Some(steps) => keys::encode_followed(&logged, authors.as_ref(), &(backdated, link, steps)),
+            None => keys::encode_followed(&logged, authors.as_ref(), &(backdated, link)),
+        };
         Write {
             guards: vec![Guard { key: self.keys.head.clone(), value: Some(head(previous)) }],
             ops: vec![Op::Put(self.keys.head.clone(), head(last)), Op::Put(self.keys.log(last), value)],
@@ -220,6 +223,10 @@ pub(crate) async fn replay(
             if backdated != Backdated::default() {
                 let mut state = versions.state.write();
                 state.backdated = Some(backdated.and(state.backdated));
+            }
+            if let Ok((_, _, steps)) = keys::decode::<(Backdated, Link, String)>(rest) {
+                let damaged = |_| Error::Damaged("the log's note of the date is unreadable".into());
+                versions.state.write().steps = Some(serde_json::from_str(&steps).map_err(damaged)?);
             }
             let mut authors = authors.into_iter().flatten();
             for Logged { commit, changes, staged } in records {

@@ -271,7 +271,7 @@ impl History {
         manifest.sequence += 1;
         manifest.believed = self.believed();
         self.save_backdating(&mut manifest);
-        self.save_leaps(&mut manifest);
+        self.save_steps(&mut manifest);
         self.save_origins(&mut manifest);
         publisher.unsettled = Some(Arc::new(manifest));
         self.settle(&mut publisher).await

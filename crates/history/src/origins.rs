@@ -11,7 +11,7 @@ use pagefold_format::{Timestamp, Version};
 use pagefold_store::CommitStore;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::after;
+use crate::clock::{after, micros};
 use crate::commits::block_with_last;
 use crate::keys::Keys;
 use crate::layer::{Layer, LayerId, Packs};
@@ -127,13 +127,18 @@ async fn last_inherited(
         .rfind(is_inherited)
         .map_or(last, |layer| last.max((layer.last, layer.last_time)));
 
+    let mut is_bounded = logged.is_some();
     // After a recovery a lender may be a fork of this database, and so have its own commits too.
     for lender in manifest.lenders.iter().filter(|_| ancestors.is_empty()) {
         if let Some(lender) = Manifest::get(store, &Keys::of(*lender)).await? {
             last = last_shared(packs, manifest, &lender, last.0).await?.map_or(last, point);
+            is_bounded = true;
         }
     }
-    Ok(last)
+    // Only dates are left to say where a fork's own commits begin, and any of its parent's may have been dated ahead.
+    let Commit { version, time: began, .. } = manifest.gc_horizon;
+    let began_apart = version == Version(0) && began.0.abs_diff(label.created.0) > micros(LONGEST_FORK);
+    Ok(if !is_bounded && (last.0 > Version(0) || began_apart) { point(manifest.folded) } else { last })
 }
 
 /// The last commit after a version that two databases both have.

@@ -10,6 +10,7 @@ use crate::manifest::Manifest;
 use crate::memtable::Memtable;
 use crate::record::{CommitMetadata, Runs, flip};
 use crate::revision::{Built, Revision};
+use crate::steps::Steps;
 use crate::{Archive, Change, Commit, Record, Staged, Stored};
 
 /// The memory that a page's place in the memtable's index takes.
@@ -51,6 +52,7 @@ pub(crate) struct State {
     pub unfolded: u64,
     /// What the log said of its commits' dates when it was read back.
     pub backdated: Option<Backdated>,
+    pub steps: Option<Steps>,
 }
 
 impl State {
@@ -68,6 +70,7 @@ impl State {
             resized,
             unfolded: 0,
             backdated: None,
+            steps: None,
         }
     }
 

@@ -6,13 +6,13 @@ use std::time::Duration;
 use pagefold_format::{Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{Count, SKEW, after, micros};
+use crate::clock::{Count, Reading, SKEW, after, micros};
 use crate::extras::Backdated;
-use crate::leaps::Leaps;
 use crate::manifest::Manifest;
 use crate::misdating::Misdated;
 use crate::state::State;
-use crate::{Archive, Commit, Error, History, TrustedClock};
+use crate::steps::Steps;
+use crate::{Archive, Commit, Error, History};
 
 /// The shortest window. A reader needs a moment between learning the head and pinning it.
 const MIN_RETENTION: Duration = Duration::from_secs(1);
@@ -101,13 +101,15 @@ pub(crate) struct Timeline {
     dated: Count,
     /// The time up to which a backup or a mirror answers, if that was not closed and no commit has followed.
     lent: Option<Timestamp>,
-    /// If this owner's last commits are all dated well ahead: the earliest that it may have made the first of them.
-    first_dated_ahead: Option<Timestamp>,
     /// The time of the last version that was given one.
     newest: Timestamp,
-    leaps: Leaps,
-    /// The times that this owner has found to be misdated by a leap.
-    doubts: Vec<Misdated>,
+    steps: Steps,
+    /// What the manifest believed at the takeover.
+    inherited_belief: Timestamp,
+    /// The revision of the steps at the last commit, and the first version that had it.
+    logged_steps: (u64, Version),
+    /// The end of the doubt that this owner has last noted for commits which it dragged along.
+    dragged_until: Timestamp,
     /// In a mirror, the time up to which this owner has heard that it has every commit.
     pub mirrored_through: Timestamp,
     limit: Option<TimeLimit>,
@@ -131,6 +133,8 @@ impl Timeline {
         let saved = manifest.extras.backdated;
         let backdated = state.backdated.map(|logged| logged.and(saved)).or(saved);
         let dated = Count::new(archive.trusted_clock().date(), &**clock);
+        let steps = [&state.steps, &manifest.extras.steps].into_iter().flatten().max_by_key(|it| it.revision);
+        let steps = steps.cloned().or_else(|| manifest.extras.leaps.as_ref().map(Steps::from));
         let mut timeline = Self {
             spent,
             stamped: head.version,
@@ -141,21 +145,21 @@ impl Timeline {
             backdated,
             dated,
             lent: None,
-            first_dated_ahead: None,
             newest: head.time,
-            leaps: manifest.extras.leaps.clone().unwrap_or(Leaps::none_until(manifest.believed.time)),
-            doubts: Vec::new(),
+            logged_steps: (steps.as_ref().map_or(0, |it| it.revision), Version(0)),
+            steps: steps.unwrap_or_default(),
+            inherited_belief: manifest.believed.time,
+            dragged_until: Timestamp(0),
             mirrored_through: Timestamp(0),
             limit: None,
         };
-        timeline.look_for_leaps(archive.trusted_clock(), believed.time);
+        timeline.look(&archive.trusted_clock().read(), believed.time);
         timeline
     }
 
-    fn look_for_leaps(&mut self, clock: &TrustedClock, believed: Timestamp) {
-        if let Some(misdated) = self.leaps.look(clock, believed, self.newest) {
-            misdated.add_to(&mut self.doubts);
-        }
+    /// The reading must have been taken under this timeline's lock, or an older one could pass for a step.
+    fn look(&mut self, now: &Reading, believed: Timestamp) {
+        self.steps.look(now, believed, self.inherited_belief, self.newest);
     }
 }
 
@@ -169,7 +173,8 @@ impl History {
     pub fn stamp(&self, version: Version) -> Timestamp {
         let (clock, trusted_clock) = (&*self.archive.options.clock, self.archive.trusted_clock());
         let mut timeline = self.timeline.lock();
-        let (latest, date) = (trusted_clock.latest().max(timeline.believed.time), trusted_clock.date());
+        let (latest, now) = (trusted_clock.latest().max(timeline.believed.time), trusted_clock.read());
+        let date = now.date;
         let lent = timeline.lent.take().filter(|lent| *lent <= after(date, SMALL_STEP));
         timeline.spent = date.max(Timestamp(timeline.spent.max(lent.unwrap_or_default()).0 + 1));
         // Clients tell two histories apart by their commits' times, which a clock that is behind would make the same.
@@ -180,16 +185,22 @@ impl History {
         let (dated, elapsed) = (timeline.spent, clock.steady().saturating_sub(timeline.believed_at));
         timeline.believed.limit_step(dated, elapsed);
         let counted = after(timeline.believed.time, elapsed);
-        timeline.look_for_leaps(trusted_clock, counted);
+        timeline.look(&now, counted);
+        timeline.steps.note_commit(dated, date);
+        let made_after = date.max(timeline.believed.time);
+        if now.is_possible && dated > after(made_after, SKEW).max(timeline.dragged_until) {
+            timeline.steps.note_dragged(made_after, dated);
+            timeline.dragged_until = after(dated, SKEW);
+        }
+        if timeline.logged_steps.0 != timeline.steps.revision {
+            timeline.logged_steps = (timeline.steps.revision, version);
+        }
         timeline.newest = dated;
         // A clock that has gone back may have been put right, so it still dates the commit. But it may be wrong.
         if latest > after(timeline.spent, SKEW) {
             timeline.backdated = Some(Backdated::new(timeline.backdated, timeline.spent, latest));
             timeline.backdated_at = clock.steady();
         }
-        let earliest = trusted_clock.date_before_jumps();
-        let is_ahead = timeline.spent > after(earliest, SMALL_STEP);
-        timeline.first_dated_ahead = is_ahead.then(|| timeline.first_dated_ahead.unwrap_or(earliest));
         timeline.spent
     }
 
@@ -206,24 +217,58 @@ impl History {
         timeline.stamped
     }
 
-    pub(crate) fn first_dated_ahead(&self) -> Option<Timestamp> {
-        self.timeline.lock().first_dated_ahead
+    /// What a write to the log that begins with this version has to say of the date, so that a crash loses no doubt.
+    pub(crate) fn steps_to_log(&self, first: Version) -> Option<String> {
+        let timeline = self.timeline.lock();
+        let encode = || serde_json::to_string(&timeline.steps).expect("our own types can be encoded");
+        (first <= timeline.logged_steps.1).then(encode)
     }
 
-    /// Whether a leap has been taken back, and the manifest does not say so yet.
-    pub(crate) fn has_unsaved_doubts(&self) -> bool {
-        let (believed, manifest) = (self.believed().time, self.manifest());
+    pub(crate) fn note_dragged(&self, made_after: Timestamp, time: Timestamp) {
+        self.timeline.lock().steps.note_dragged(made_after, time);
+    }
+
+    fn steps(&self, believed: Timestamp) -> Steps {
         let mut timeline = self.timeline.lock();
-        timeline.look_for_leaps(self.archive.trusted_clock(), believed);
-        timeline.doubts.iter().any(|it| !it.is_within(&manifest.extras.misdated))
+        timeline.look(&self.archive.trusted_clock().read(), believed);
+        timeline.steps.clone()
+    }
+
+    /// The times that are in doubt now, in order.
+    pub(crate) fn doubts(&self) -> Vec<Misdated> {
+        let mut all = self.manifest().extras.misdated.clone();
+        if self.mirrored_through().is_none() {
+            self.steps(self.believed().time).doubts().for_each(|it| it.add_to(&mut all));
+        }
+        all
+    }
+
+    /// Whether the manifest has other doubts.
+    pub(crate) fn has_unsaved_doubts(&self) -> bool {
+        let (steps, manifest) = (self.steps(self.believed().time), self.manifest());
+        let saved = manifest.extras.steps.clone().unwrap_or_default();
+        let is_kept = (self.archive.options.may_prove)();
+        self.mirrored_through().is_none()
+            && (steps.settled.iter().any(|it| !it.is_within(&manifest.extras.misdated))
+                || is_kept && !steps.has_doubts_of(&saved))
     }
 
     /// Writes into a manifest what this owner has seen of the date.
-    pub(crate) fn save_leaps(&self, manifest: &mut Manifest) {
-        let mut timeline = self.timeline.lock();
-        timeline.look_for_leaps(self.archive.trusted_clock(), manifest.believed.time);
-        timeline.doubts.iter().for_each(|it| it.add_to(&mut manifest.extras.misdated));
-        manifest.extras.leaps = timeline.leaps.to_save();
+    pub(crate) fn save_steps(&self, manifest: &mut Manifest) {
+        // A mirror's own clock dates nothing.
+        if self.mirrored_through().is_some() {
+            let (head, mut timeline) = (self.head().time, self.timeline.lock());
+            (timeline.steps, timeline.inherited_belief) = (Steps::default(), manifest.believed.time);
+            timeline.newest = timeline.newest.max(head);
+            let copied = manifest.extras.steps.take().unwrap_or_default();
+            copied.doubts_of_commits().for_each(|it| it.add_to(&mut manifest.extras.misdated));
+            return;
+        }
+        let mut steps = self.steps(manifest.believed.time);
+        steps.settled.drain(..).for_each(|it| it.add_to(&mut manifest.extras.misdated));
+        // A server of version 2 would refuse the manifest.
+        manifest.extras.steps = Some(steps).filter(|_| (self.archive.options.may_prove)());
+        manifest.extras.leaps = None;
     }
 
     /// What this owner knows of commits that may be dated too early, unless the manifest says the same.

@@ -4,14 +4,12 @@
 //! the count goes on only by what a steady clock has measured from one run to the next. Time that nobody has measured,
 //! across a reboot or between two machines, is not counted. journal/backup-only-adds.md says what else was weighed.
 
-use std::fs::read_to_string;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
 use pagefold_format::Timestamp;
 use pagefold_history::{Clock, Now, SystemClock};
 use pagefold_store::{PackEntry, PackError, PackStore};
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,16 +32,7 @@ impl Uptime {
     /// This machine's, or this process's where the system does not tell.
     fn now() -> Self {
         static PROCESS: LazyLock<u64> = LazyLock::new(|| fastrand::u64(..));
-        // A container may have a `/proc/uptime` of its own, or a clock with an offset, and yet the machine's boot id.
-        let of_machine = || {
-            let mut boot = read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-            let offsets = read_to_string("/proc/self/timens_offsets").unwrap_or_default();
-            if offsets.contains(|it| ('1'..='9').contains(&it)) {
-                boot += &offsets;
-            }
-            Some((xxh3_64(boot.as_bytes()), clock_gettime(ClockId::Boottime).try_into().ok()?))
-        };
-        let (boot, uptime) = of_machine().unwrap_or_else(|| (*PROCESS, SystemClock.steady()));
+        let (boot, uptime) = SystemClock.uptime().unwrap_or_else(|| (*PROCESS, SystemClock.steady()));
         Self { boot, micros: uptime.as_micros() as u64 }
     }
 }

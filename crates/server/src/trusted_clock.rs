@@ -7,24 +7,84 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use pagefold_format::Timestamp;
 use pagefold_history::{Archive, Clock};
 use pagefold_protocol::Refusal;
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::groups::Groups;
 use crate::keys::Key;
-use crate::members::{self, HEARTBEAT, Members};
+use crate::members::{self, HEARTBEAT, LONGEST_BEAT, Members, STALE};
 use crate::placement::host;
 
 const EVERY: Duration = Duration::from_secs(10);
 /// A report that has been made since a look as recent as this says what time it is.
 const RECENT: Duration = Duration::from_secs(25);
+/// How often it looks for a step of the date, and for new reports in the server's own sample.
+const TICK: Duration = Duration::from_millis(500);
+/// For so long after its start, a server reads the reports at each tick until it has been compared with two machines.
+const STARTING: Duration = Duration::from_secs(15);
+/// A server whose date is overruled reads the reports this often for one heartbeat, to learn just when they are made.
+const CLOSELY: Duration = Duration::from_millis(50);
+/// It does that again after so long, since its own steady clock drifts.
+const MEASURE_EVERY: Duration = Duration::from_secs(300);
+const TO_CONNECT: Duration = Duration::from_millis(300);
+const MOST_PROBES: usize = 8;
+/// A sample with fewer servers than this is of the whole pool.
+const SMALL_POOL: usize = 32;
 
-/// A time for each machine that is seen to have reported between two looks.
-fn renewed(before: &BTreeMap<String, Timestamp>, reports: &BTreeMap<String, Timestamp>) -> Vec<Timestamp> {
-    let renewed = reports.iter().filter(|(server, time)| before.get(*server).is_some_and(|it| it != *time));
-    renewed.map(|(server, time)| (host(server), *time)).collect::<BTreeMap<_, _>>().into_values().collect()
+type Reports = BTreeMap<String, Timestamp>;
+
+/// A report that has been seen to be made.
+struct Word {
+    time: Timestamp,
+    heard: Instant,
+    /// How old it may have been then.
+    age: Duration,
+}
+
+/// What other machines' clocks have shown.
+#[derive(Default)]
+pub struct Heard {
+    /// When the last look began, and what it found.
+    last: Option<(Instant, Reports)>,
+    /// By machine.
+    words: BTreeMap<String, Word>,
+}
+
+impl Heard {
+    /// Takes a look's reports, and says whether any is new.
+    ///
+    /// Whether a report is recent cannot be judged by the clock in question, but a dead server's stays put.
+    fn take(&mut self, began: Instant, reports: Reports) -> bool {
+        let (heard, mut is_new) = (Instant::now(), false);
+        self.words.retain(|_, word| heard < word.heard + STALE);
+        match &self.last {
+            Some((read, _)) if *read >= began => return false,
+            Some((read, before)) if heard < *read + RECENT => {
+                // A sample of a large pool may only have missed a server.
+                let had_all = before.len() < SMALL_POOL;
+                for (server, &time) in &reports {
+                    if before.get(server).map_or(had_all, |it| *it != time) {
+                        self.words.insert(host(server).into(), Word { time, heard, age: heard - *read });
+                        is_new = true;
+                    }
+                }
+            }
+            _ => {}
+        }
+        self.last = Some((began, reports));
+        is_new
+    }
+
+    /// What each machine's clock shows by now, at least.
+    fn times(&self) -> Vec<Timestamp> {
+        let now = |word: &Word| word.time.0.saturating_add(word.heard.elapsed().as_micros() as u64);
+        self.words.values().map(now).map(Timestamp).collect()
+    }
 }
 
 /// Keeps the archive's trusted clock in touch with the other machines' clocks.
@@ -34,60 +94,90 @@ pub struct Clocks {
     pub members: Arc<Members>,
     pub archive: Arc<Archive>,
     pub clock: Arc<dyn Clock>,
+    pub heard: Mutex<Heard>,
 }
 
 impl Clocks {
     /// For a server that is starting: if no other machine's report bears its clock out, waits for their next ones.
     pub async fn compare(&self) {
         let trusted_clock = self.archive.trusted_clock();
-        let look = async || {
-            let all = timeout(HEARTBEAT, members::all(&self.members.home)).await.ok()?.ok()?;
-            let others = all.into_iter().filter(|it| host(&it.address) != host(&self.address));
-            Some(others.map(|it| (it.address, it.reported)).collect::<BTreeMap<_, _>>())
-        };
-        let Some(before) = look().await else { return };
-        self.check(&before);
-        if !before.is_empty() && before.values().all(|time| trusted_clock.disagrees_with(*time)) {
-            sleep(HEARTBEAT * 3 / 2).await;
-            trusted_clock.compare_with(renewed(&before, &look().await.unwrap_or_default()));
-            before.into_values().max().into_iter().for_each(|time| trusted_clock.recall(time));
+        let Some(reports) = self.look().await else { return };
+        let agreeing = reports.iter().filter(|(_, time)| !trusted_clock.disagrees_with(**time));
+        let agreeing = BTreeMap::from_iter(agreeing.map(|report| (host(report.0), report)));
+        // A machine's date is often set just after its start, and may till then be that at which all of them stopped.
+        let probes = agreeing.values().take(MOST_PROBES).map(async |(server, time)| {
+            timeout(TO_CONNECT, TcpStream::connect(server)).await.ok()?.ok().map(|_| **time)
+        });
+        if agreeing.len() > 1 {
+            trusted_clock.check_against(join_all(probes).await.into_iter().flatten());
+        } else if let Some(&latest) = reports.values().max().filter(|_| agreeing.is_empty()) {
+            self.measure(HEARTBEAT * 3 / 2).await;
+            trusted_clock.recall(latest);
         }
     }
 
-    /// Notes whether other machines' reports bear the clock out. To see that they are alive takes 10 s or more, and a
-    /// machine's date is often set just after its start.
-    pub fn check(&self, reports: &BTreeMap<String, Timestamp>) {
-        let mut machines = BTreeMap::new();
-        for (server, time) in reports.iter().filter(|(server, _)| host(server) != host(&self.address)) {
-            let latest = machines.entry(host(server)).or_insert(*time);
-            *latest = (*latest).max(*time);
+    /// Reads the other machines' reports, and compares the clock with those that are new.
+    async fn look(&self) -> Option<Reports> {
+        let began = Instant::now();
+        let all = timeout(HEARTBEAT, members::all(&self.members.home)).await.ok()?.ok()?;
+        Some(self.hear(began, all.into_iter().map(|it| (it.address, it.reported)).collect()))
+    }
+
+    fn hear(&self, began: Instant, mut reports: Reports) -> Reports {
+        reports.retain(|server, _| host(server) != host(&self.address));
+        let mut heard = self.heard.lock();
+        if heard.take(began, reports.clone()) {
+            let age = heard.words.values().map(|word| word.age).max().unwrap_or_default();
+            self.archive.trusted_clock().compare_within(heard.times(), age);
         }
-        self.archive.trusted_clock().check_against(machines.into_values());
+        reports
+    }
+
+    async fn measure(&self, time: Duration) {
+        let began = Instant::now();
+        while began.elapsed() < time {
+            sleep(CLOSELY).await;
+            self.look().await;
+            self.archive.trusted_clock().watch();
+        }
     }
 
     /// Compares the clocks until it is cancelled.
     pub async fn keep_comparing(&self) {
-        let mut last = None;
+        tokio::join!(self.keep_watching(), self.keep_counting());
+    }
+
+    async fn keep_watching(&self) {
+        let (trusted_clock, started) = (self.archive.trusted_clock(), Instant::now());
+        let mut measured = None::<Instant>;
         loop {
-            let mut reports = self.members.reports();
-            reports.iter_mut().for_each(|(_, it)| it.retain(|server, _| host(server) != host(&self.address)));
-            if let Some(((read, before), (_, reports))) =
-                std::mem::replace(&mut last, reports.clone()).zip(reports)
-            {
-                // Whether a report is recent cannot be judged by the clock in question, but a dead server's stays put.
-                if let Some((before, latest)) = before.values().max().zip(reports.values().max())
-                    && before != latest
-                {
-                    self.archive.trusted_clock().second(*latest);
-                }
-                if read.elapsed() < RECENT {
-                    self.archive.trusted_clock().compare_with(renewed(&before, &reports));
-                }
+            trusted_clock.watch();
+            sleep(TICK).await;
+            if let Some((began, reports)) = self.members.reports() {
+                self.hear(began, reports);
             }
+            if !trusted_clock.disagrees_with(trusted_clock.date()) {
+                measured = None;
+            } else if measured.is_none_or(|at| at.elapsed() > MEASURE_EVERY) {
+                self.measure(LONGEST_BEAT).await;
+                measured = Some(Instant::now());
+            }
+            let may_have_peers = !self.members.home.records.is_exclusive();
+            if may_have_peers && started.elapsed() < STARTING && !trusted_clock.has_majority() {
+                self.look().await;
+            }
+        }
+    }
+
+    async fn keep_counting(&self) {
+        loop {
             if let Err(refusal) = self.keep_tally().await {
                 tracing::debug!(%refusal, "could not note the time");
             }
             sleep(EVERY).await;
+            if let Some(latest) = self.heard.lock().times().into_iter().max() {
+                self.archive.trusted_clock().second(latest);
+            }
         }
     }
 

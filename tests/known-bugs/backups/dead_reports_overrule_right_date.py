@@ -25,6 +25,7 @@ os.environ['PAGEFOLD_URL'] = 'pagefold://' + ','.join(addresses)
 add_rows('shop', 1)
 for p in servers:
     stop(p)
+reboot()
 if os.environ.get('CONTROL'):
     set_offset(0)
 start(0)

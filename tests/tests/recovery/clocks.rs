@@ -225,6 +225,7 @@ fn a_backup_after_downtime_answers_up_to_its_start_and_for_no_later_commit_if_th
     let (record, backup) = (Record::new(&source.server, &["shop"]), source.server.path("backup"));
     source.server.stop();
     source.clock.set_ahead_by(120);
+    source.clock.reboot();
     source.server.start();
     let moment = now();
     source.command(&["backup", "--to", text(&backup)]);

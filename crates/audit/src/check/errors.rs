@@ -2,6 +2,8 @@
 //!
 //! A client that chose a short timeout may give up, but only after that long.
 
+use std::ops::RangeInclusive;
+
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_READONLY};
 
 use super::history::{History, stamps};
@@ -13,6 +15,8 @@ const REASONS: [&str; 3] = ["expired", "in the future", "before the database was
 const BEYOND_A_REGION: [&str; 2] = ["has not reached this follower", "fenced"];
 /// A pin outlasts this much silence with time to spare, after a takeover too.
 const BRIEF: Micros = 10 * SECOND;
+/// A server whose clock has been put right goes by the others' word until it has heard that theirs are too.
+const TO_COMPARE_CLOCKS: Micros = 5 * SECOND;
 
 pub fn check(history: &History) -> Vec<String> {
     let mut violations = Vec::new();
@@ -36,15 +40,18 @@ pub fn check(history: &History) -> Vec<String> {
     violations
 }
 
-/// Whether it asks for a time that promise 4 gives up: from when every server's clock jumped ahead, so that none could
-/// overrule another, to the latest date that they showed. A commit's own time must still open it.
+/// Whether it asks for a time that promise 4 gives up: one at which every server's clock was wrong, so that none could
+/// overrule another, or a date that they showed then. A commit's own time must still open it.
 fn asks_for_doubtful_time(history: &History, transaction: &Transaction) -> bool {
     let Mode::AtTime(time) = transaction.request.mode else { return false };
     let (moment, lead) = (time - history.record.wall_clock, Micros::from(SKEW) * SECOND);
     let explains = |mark: &Mark| {
-        mark.kinds.iter().any(|kind| kind == "AllServers:ClockForward")
-            && mark.start <= transaction.request.start
-            && (mark.start..=mark.recovered + lead).contains(&moment)
+        let has = |kind, times: RangeInclusive<_>| {
+            mark.kinds.iter().any(|it| it == kind) && times.contains(&moment)
+        };
+        mark.start <= transaction.request.start
+            && (has("AllServers:ClockForward", mark.start..=mark.recovered + lead)
+                || has("AllServers:ClockBack", mark.start - lead..=mark.recovered + TO_COMPARE_CLOCKS))
     };
     history.record.marks.iter().any(explains)
         && history.transactions.iter().flat_map(|other| stamps(other)).all(|stamp| stamp.time != time)

@@ -261,7 +261,7 @@ fn a_healthy_cluster_refuses_a_snapshot_only_for_its_time() {
 }
 
 #[test]
-fn a_time_is_in_doubt_only_where_every_clock_was_ahead() {
+fn a_time_is_in_doubt_only_where_every_clock_was_wrong() {
     const ALL: &str = "AllServers:ClockForward";
     const DOUBT: &str = "a server's clock was wrong";
     let is_excused = |kind: &str, start, mode, text| {
@@ -275,7 +275,12 @@ fn a_time_is_in_doubt_only_where_every_clock_was_ahead() {
     assert!(is_excused(ALL, 250, Mode::AtTime(299), DOUBT));
     assert!(!is_excused(ALL, 250, Mode::AtTime(299), "no answer"));
     assert!(!is_excused("Server:ClockForward", 250, Mode::AtTime(299), DOUBT));
-    assert!(!is_excused("AllServers:ClockBack", 250, Mode::AtTime(299), DOUBT));
+    assert!(!is_excused("Server:ClockBack", 250, Mode::AtTime(299), DOUBT));
+    assert!(is_excused("AllServers:ClockBack", 250, Mode::AtTime(299), DOUBT));
+    assert!(
+        !is_excused("AllServers:ClockBack", 250, Mode::AtTime(6 * SECOND), DOUBT),
+        "a time after its end"
+    );
     assert!(!is_excused(ALL, 250, Mode::AtTime(249), DOUBT), "a time before the jump");
     assert!(!is_excused(ALL, 250, Mode::AtTime(601 * SECOND), DOUBT), "a date that no clock showed");
     assert!(!is_excused(ALL, 250, Mode::AtTime(300), DOUBT), "a commit's own time");

@@ -95,7 +95,8 @@ impl Entry {
 
 impl Policy {
     pub fn of(Manifest { retention, extras, .. }: &Manifest) -> Self {
-        let (settings, misdated) = (extras.settings.clone(), extras.misdated.clone());
+        let (settings, mut misdated) = (extras.settings.clone(), extras.misdated.clone());
+        extras.steps.iter().flat_map(|it| it.doubts_of_commits()).for_each(|it| it.add_to(&mut misdated));
         Self { retention: *retention, hold: extras.hold, settings, misdated }
     }
 

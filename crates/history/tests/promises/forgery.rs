@@ -73,7 +73,8 @@ async fn a_manifest_that_calls_kept_history_lost_is_found() {
             let ([after, resumes], [through, resumed]) =
                 (versions.map(Version), times.map(|it: usize| commits[it].time));
             let extras = serde_json::json!({"gaps": [Gap { after, through, resumes, resumed }]});
-            postcard::to_extend(&(manifest, extras.to_string()), vec![2]).unwrap()
+            let (fields, _): (&[u8], &str) = postcard::from_bytes(&manifest[1..]).unwrap();
+            postcard::to_extend(&(fields, extras.to_string()), vec![2]).unwrap()
         });
         let outcome = outcome.await.map_err(|error| error.contains("a false gap"));
         assert_eq!(outcome, if is_harmless { Ok(()) } else { Err(true) }, "{versions:?} at {times:?}");

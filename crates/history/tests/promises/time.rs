@@ -152,7 +152,9 @@ async fn a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_prese
         db.move_to(world.server()).await;
         let now = world.clock.wall();
         let (expected, _) = db.versions.iter().rfind(|(commit, _)| commit.time <= now).unwrap();
-        assert_eq!(db.history.version_at(now).await.unwrap(), *expected);
+        // Every commit had been made by now, so that one is no answer. But it is inside the window.
+        assert!(is_unknown(db.history.version_at(now).await));
+        assert!(db.history.oldest().await.unwrap().version <= expected.version);
         db.check(expected.version).await;
     }
 }
@@ -659,5 +661,78 @@ async fn a_downtime_puts_no_time_in_doubt_and_neither_does_a_later_jump_that_dat
         world.clock.pass(HOUR);
         world.clock.jump(hours * HOUR_IN_MICROS);
         assert_eq!(db.history.version_at(Timestamp(commit.time.0 + 1)).await.unwrap(), commit);
+    }
+}
+
+#[tokio::test]
+async fn after_any_steps_that_end_at_the_right_date_a_time_is_exact_or_refused() {
+    for seed in 0..60 {
+        let (world, mut random) = (World::new(), fastrand::Rng::with_seed(seed));
+        let server = world.server();
+        let mut db = world.create_on(server.clone(), 1).await;
+        db.load(10).await;
+        let (mut error, mut truths) = (0, Vec::new());
+        for round in 0..6 {
+            let size = [7, 30, 120, 3600, 86_400][random.usize(..5)] * 1_000_000;
+            let next = if round == 0 || round == 5 { 0 } else { size * random.i64(-1..=1) };
+            world.clock.jump(next - std::mem::replace(&mut error, next));
+            for _ in 0..random.u32(1..4) {
+                world.clock.pass(random.u32(1..200) * SECOND);
+                db.edit([1]).await;
+                world.clock.pass(random.u32(1..200) * SECOND);
+                truths.push((
+                    Timestamp(world.clock.wall().0.strict_add_signed(-error)),
+                    db.head(),
+                    round == 0,
+                ));
+            }
+            if random.bool() {
+                db.move_to(server.clone()).await;
+            }
+        }
+        world.clock.pass(2 * DAY);
+        db.move_to(world.server()).await;
+        truths.push((world.clock.wall(), db.head(), true));
+        for (time, commit, must_open) in truths {
+            match db.history.version_at(time).await {
+                Ok(answer) => assert_eq!(answer, commit, "seed {seed}"),
+                refusal => assert!(is_unknown(refusal) && !must_open, "seed {seed}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_date_that_goes_wrongly_back_after_a_downtime_costs_no_time_once_it_is_put_right() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    world.clock.pass(DAY);
+    db.move_to(world.server()).await;
+    let first = db.edit([1]).await;
+    world.clock.pass(DAY);
+    db.edit([1]).await;
+    let time = Timestamp(first.time.0 + 1);
+    world.clock.jump(-HOUR_IN_MICROS);
+    assert!(is_unknown(db.history.version_at(time).await));
+    world.clock.jump(HOUR_IN_MICROS);
+    assert_eq!(db.history.version_at(time).await.unwrap(), first);
+    db.move_to(world.server()).await;
+    assert_eq!(db.history.version_at(time).await.unwrap(), first);
+}
+
+#[tokio::test]
+async fn a_date_that_was_ahead_from_the_creation_puts_all_in_doubt_and_one_that_has_drifted_does_not() {
+    for (seconds, is_drift) in [(3600, false), (8, true)] {
+        let world = World::new();
+        let mut db = world.create(1).await;
+        db.load(10).await;
+        let time = Timestamp(db.head().time.0 + 1);
+        world.clock.pass(DAY);
+        db.edit([1]).await;
+        world.clock.pass(DAY);
+        world.clock.jump(-seconds * 1_000_000);
+        let answer = db.history.version_at(time).await;
+        assert!(if is_drift { answer.is_ok() } else { is_unknown(answer) });
     }
 }

@@ -1,0 +1,259 @@
+//! The steps that the date has made in a database's life, and the times that they put in doubt.
+//!
+//! A step is *measured* if one steady clock has run through it. Across a reboot or a move none has, and a step forward
+//! looks like downtime. Nothing says whether a step was an error or the end of one, so:
+//!
+//! - A measured step that brings the date back to an earlier course shows all in between to have been wrong.
+//! - Any other step has a doubt of its own, until it is taken back like that. It covers the times that the step skipped
+//!   or repeated, and the commits since the last step the other way that it may have put right.
+//!
+//! journal/doubtful-times.md has the reasons, and what no rule can tell.
+
+use std::time::Duration;
+
+use pagefold_format::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::{Course, Reading, SKEW, after};
+use crate::leaps::Leaps;
+use crate::misdating::Misdated;
+use crate::time::SMALL_STEP;
+
+const IN_STEP: i64 = SKEW.as_micros() as i64;
+/// Sound clocks of two machines, or of two boots, may differ by this many microseconds.
+const TRIM: i64 = Duration::from_secs(5).as_micros() as i64;
+/// A sound clock drifts by no more than one part in so many.
+const DRIFT: i64 = 10_000;
+/// An older step is forgotten, and its doubt then stays for good.
+const MOST_STEPS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Step {
+    /// In microseconds. Unless it is measured, that includes downtime.
+    by: i64,
+    is_measured: bool,
+    /// The date before and after it, at a time when no commit had followed.
+    from: Timestamp,
+    to: Timestamp,
+    /// The time of the last commit before it.
+    newest: Timestamp,
+    doubt: Option<Misdated>,
+    /// Whether it went back though no earlier step had gone ahead.
+    is_unexplained: bool,
+    /// Whether a commit has followed.
+    has_commits: bool,
+}
+
+impl Step {
+    /// How far a sound clock may have drifted since.
+    fn drift_until(&self, date: Timestamp) -> i64 {
+        drift(self.to, date)
+    }
+}
+
+/// What a database's owners have seen of the date.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Steps {
+    /// Rises with each change that must be durable by the next commit.
+    pub revision: u64,
+    course: Option<Course>,
+    /// The first date by that course's steady clock.
+    since: Timestamp,
+    /// By how many microseconds the date is ahead of the time which collection believes, or a little less.
+    lead: i64,
+    /// Oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    open: Vec<Step>,
+    /// The doubts that are for good, until the manifest has them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub settled: Vec<Misdated>,
+}
+
+impl From<&Leaps> for Steps {
+    fn from(Leaps { last, list }: &Leaps) -> Self {
+        let open = list.iter().map(|leap| Step {
+            by: leap.by as i64,
+            is_measured: false,
+            from: leap.from,
+            to: moved(leap.from, leap.by as i64),
+            newest: leap.from,
+            doubt: None,
+            is_unexplained: false,
+            has_commits: true,
+        });
+        Self { lead: last.lead as i64, open: open.collect(), ..Self::default() }
+    }
+}
+
+impl Steps {
+    /// All that is in doubt for now, in no order.
+    pub fn doubts(&self) -> impl Iterator<Item = Misdated> {
+        self.open.iter().filter_map(|it| it.doubt).chain(self.settled.iter().copied())
+    }
+
+    /// Whether the steps that have a doubt are the same.
+    pub fn has_doubts_of(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|it| it.open.iter().filter(|it| it.doubt.is_some()));
+        own.eq(other)
+    }
+
+    /// Their doubts for a mirror, which keeps every doubt for good. Times that were skipped count once a commit has followed.
+    pub fn doubts_of_commits(&self) -> impl Iterator<Item = Misdated> {
+        self.open.iter().filter_map(|it| it.doubt.filter(|doubt| it.has_commits || doubt.after < it.newest))
+    }
+
+    /// Looks at the date. `believed` is collection's time now, and `saved` what the manifest had of that at the takeover.
+    pub fn look(&mut self, now: &Reading, believed: Timestamp, saved: Timestamp, newest: Timestamp) {
+        let (date, lead) = (now.date, between(believed, now.date));
+        let step = |by, from, is_measured| Step {
+            by,
+            is_measured,
+            from,
+            to: date,
+            newest,
+            doubt: None,
+            is_unexplained: false,
+            has_commits: false,
+        };
+        match self.course.filter(|it| it.steady_clock == now.course.steady_clock) {
+            Some(last) => {
+                let by = now.course.offset - last.offset;
+                if by.abs() > IN_STEP {
+                    self.take(step(by, moved(date, -by), true), now, believed);
+                    (self.course, self.revision) = (Some(now.course), self.revision + 1);
+                }
+            }
+            None => {
+                let last = moved(saved, self.lead);
+                let (back, gain) = (between(date, last), (lead - self.lead).min(between(last, date)));
+                if back > IN_STEP {
+                    self.take(step(-back, last, false), now, believed);
+                } else if gain > TRIM {
+                    // An earlier release may have dated commits by this step, and died before it had saved that.
+                    let from = Some(moved(date, -gain)).filter(|it| newest <= after(*it, SMALL_STEP));
+                    self.take(step(gain, from.map_or(last, |it| it.max(newest)), false), now, believed);
+                }
+                (self.course, self.since, self.revision) = (Some(now.course), date, self.revision + 1);
+            }
+        }
+        // An idle database's manifest is to stay the same.
+        if !(self.lead - IN_STEP / 2..self.lead + IN_STEP).contains(&lead) {
+            self.lead = lead;
+        }
+        // Another clock has borne the date out, so those were downtime.
+        if lead.abs() <= IN_STEP && self.open.iter().all(|it| it.by > 0) {
+            self.open.retain(|it| it.is_measured);
+        }
+    }
+
+    fn take(&mut self, mut step: Step, now: &Reading, believed: Timestamp) {
+        let Step { by, from, to, newest, .. } = step;
+        if step.is_measured && self.take_back(&step) {
+            return;
+        }
+        if by < 0 {
+            // What was skipped is still to come.
+            for skip in self.open.iter_mut().filter(|it| it.by > 0) {
+                skip.doubt = skip.doubt.and_then(|it| Misdated::new(it.after, it.until.min(to.max(newest))));
+            }
+            // Time that was counted before a reboot has come, so a date before that is merely behind.
+            let may_be_right = now.is_possible && (step.is_measured || moved(to, TRIM) >= believed);
+            let cause = self.cause_of(&step).filter(|_| may_be_right);
+            let start = match cause {
+                Some((cause, true)) => Some(cause.from).filter(|_| cause.newest < newest),
+                _ if !may_be_right => None,
+                // The date may have been ahead from the first.
+                _ if step.is_measured && -by > TRIM + drift(self.since, from) => {
+                    Some(if now.is_alone { Timestamp(0) } else { moved(self.since, by) })
+                }
+                _ => Some(cause.map_or(to, |(cause, _)| cause.from)),
+            };
+            step.doubt = start.and_then(|start| Misdated::new(start.min(to), newest));
+            step.is_unexplained = !matches!(cause, Some((_, true)));
+        } else if step.is_measured {
+            let cause = self.cause_of(&step).map(|(cause, _)| cause).filter(|it| it.newest < newest);
+            let behind = cause.and_then(|it| Misdated::new(it.to.max(it.newest), moved(newest, by).min(to)));
+            // A machine often boots with the date at which it stopped. If that is set at once, it has only been down.
+            let is_first_setting = self.since >= newest && from < after(self.since, SMALL_STEP);
+            let skipped = Misdated::new(from, now.unbroken_since).filter(|_| !is_first_setting);
+            step.doubt = Misdated::span(behind, skipped);
+        } else {
+            // Whatever a smaller one would explain, this does first.
+            while self.open.pop_if(|it| !it.is_measured && (0..=by).contains(&it.by)).is_some() {}
+        }
+        self.open.push(step);
+        if self.open.len() > MOST_STEPS {
+            self.open.remove(0).doubt.into_iter().for_each(|it| it.add_to(&mut self.settled));
+        }
+    }
+
+    /// If a step returns to an earlier course, replaces the steps since then with the times that they have misdated.
+    fn take_back(&mut self, step: &Step) -> bool {
+        let mut sum = step.by;
+        let Some(first) = self.open.iter().rposition(|it| {
+            sum += if it.is_measured { it.by } else { 0 };
+            it.is_measured && sum.abs() <= IN_STEP && step.by.abs() > TRIM.min(it.drift_until(step.from))
+        }) else {
+            return false;
+        };
+        let (wrong, mut error) = (self.open.split_off(first), 0);
+        for (it, next) in wrong.iter().zip(wrong[1..].iter().chain([step])) {
+            error += if it.is_measured { it.by } else { 0 };
+            let doubt = match error > 0 {
+                true => Misdated::new(moved(it.to, -error), next.newest),
+                // Commits that were dragged along are later by less, but none is later than the step.
+                false => Misdated::new(it.to.max(it.newest), moved(next.newest, -error).min(step.to)),
+            };
+            doubt.filter(|_| it.newest < next.newest).into_iter().for_each(|it| it.add_to(&mut self.settled));
+        }
+        true
+    }
+
+    /// The last step since which the date has gone as far the other way, and `true`. Or else the one that comes nearest.
+    fn cause_of(&self, step: &Step) -> Option<(Step, bool)> {
+        let (size, mut sum, mut most, mut nearest) = (step.by.abs(), 0, 0, None);
+        for it in self.open.iter().rev() {
+            sum -= it.by * step.by.signum();
+            // A step that drift accounts for needs no other cause, unless one has its very size.
+            let slack = TRIM + if (sum - size).abs() <= IN_STEP { 0 } else { it.drift_until(step.from) };
+            if sum > most && sum.min(size) > slack {
+                (most, nearest) = (sum, Some((*it, sum >= size - slack)));
+            }
+            if matches!(nearest, Some((_, true))) {
+                break;
+            }
+        }
+        nearest
+    }
+
+    /// Takes note of a commit that gets a `time` at a `date`, just after a look.
+    pub fn note_commit(&mut self, time: Timestamp, date: Timestamp) {
+        for step in self.open.iter_mut().rev().take_while(|it| !it.has_commits) {
+            (step.has_commits, self.revision) = (true, self.revision + 1);
+        }
+        if let Some(step) = self.open.last_mut().filter(|it| it.is_unexplained && date < it.from) {
+            step.doubt = Misdated::span(step.doubt, Misdated::new(time, moved(date, -step.by)));
+            self.revision += 1;
+        }
+    }
+
+    /// Takes note that commits which were made after a time have been dragged along to `time`.
+    pub fn note_dragged(&mut self, made_after: Timestamp, time: Timestamp) {
+        // They lie a microsecond apart, so the margin spares a write for each.
+        Misdated { after: made_after, until: after(time, SKEW) }.add_to(&mut self.settled);
+        self.revision += 1;
+    }
+}
+
+fn drift(from: Timestamp, to: Timestamp) -> i64 {
+    (between(from, to) / DRIFT).clamp(0, SMALL_STEP.as_micros() as i64)
+}
+
+fn between(from: Timestamp, to: Timestamp) -> i64 {
+    to.0.wrapping_sub(from.0) as i64
+}
+
+fn moved(time: Timestamp, by: i64) -> Timestamp {
+    Timestamp(time.0.saturating_add_signed(by))
+}

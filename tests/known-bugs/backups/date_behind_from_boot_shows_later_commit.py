@@ -1,0 +1,18 @@
+#!/usr/bin/python3
+"""A lone server's date is an hour behind from its first start, and is put right after a commit. `at=` half an hour before that
+commit has it.
+
+Cause: every reading is that of a right date that then stepped ahead, or of a virtual machine that was paused for an hour. After
+either, the earlier times must open (journal/doubtful-times.md)."""
+
+import time
+
+from lib import add_rows, ask, server, verdict, wrong_clock
+
+library, set_offset = wrong_clock()
+set_offset(-3600)
+server("data", LD_PRELOAD=library)
+add_rows("shop", 5)
+set_offset(0)
+found = ask("shop", extra=time.strftime("&at=%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 1800)))
+verdict(found == 5, f"half an hour before its first rows, at= gives {found}")
