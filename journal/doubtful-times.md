@@ -71,3 +71,37 @@ It still objects to a refusal after any other fault, of a time outside the inter
 
 An independent check compared that rule with promise 4, and checked the same record again: every promise is kept. While a fault or the recovery from it is under way, the checker
 accepts any refusal to open, as it always has, and so this one too.
+
+## One rule for every step
+
+Independent tests then found wrong answers after a lead of two minutes, and after a date that was behind by any amount (K15, K16, K18). The three mechanisms above each
+had the limit of five minutes and one direction. `history/src/steps.rs` replaces them.
+
+A database keeps the date's *course*: the date less the machine's uptime, with the boot's id. Any change of over a second is a *measured* step, also across a restart of the
+server, and an outage within one boot is no step at all. Across a reboot or a move only the old estimate is left. The state goes into the log with the first commit after each
+change, so a crash loses no doubt.
+
+| what is seen | what is refused | until |
+| --- | --- | --- |
+| The date returns to an earlier course. | The true times and the dates of the commits in between. Nothing, if there were none. | for good |
+| A step forward | The times that it skipped, unless it is the first setting after a boot | it is taken back |
+| A step back | The commits since the last step or outage that explains it. If none does, all of a lone server's. | it is taken back |
+| A step that drift explains: 5 s and one part in 10,000 | The times that it repeated | it is taken back |
+
+- **Only lowering the limit to a second** was the first idea. Then `ntpdate` taking off two seconds is blamed on the last outage, and costs weeks of `at=`. Hence the drift.
+- **Never following a step,** and counting on from the start, would make every excursion exact. It would also keep a wrong boot date for ever. Not built.
+- A doubt that a step back raised used to be for good (K96). It now ends when the date comes forward again. A follower keeps every doubt that it has been sent.
+
+**No time inside the window is ever refused** can't be restored beside *no wrong answer*. Take dates that go A, A + 1 h, A with a commit under each. The same readings come from a
+clock that was ahead in the middle, and from one that was behind at both ends. The newest commit at A + 30 min differs between the two, so any answer is wrong in one.
+
+**What no rule can tell,** since a right clock gives the very same readings, and `at=` must work under that:
+
+- A date that is wrong for a whole boot, with outages longer than its error on both sides (`date_wrong_for_whole_boot_gives_old_state`, `copy_answers_by_date_of_wrong_boot`).
+- A date that is behind from a boot, yet after the last stop, and dates commits before it is put right. That is also a paused virtual machine (`date_behind_from_boot_shows_later_commit`).
+- `drill_fails_after_clock_step` is the other side: to answer there is to answer wrongly in `a_backup_after_a_jump_of_the_date_answers_for_no_commit_that_it_lacks`.
+
+A further source could tell them apart. The kernel's word that its clock is synchronized was weighed, and not built: a machine without NTP would then have no `at=` at all.
+
+**Cost.** A commit reads the uptime twice. A manifest has about 120 bytes more, and so has each owner's first write to the log. Neither was timed. Times are refused that used to be
+answered: those during a virtual machine's pause, and on a lone server all earlier ones while its date is behind, for good if only a reboot puts that right.

@@ -47,9 +47,8 @@ The first two were all at first. With them, a fork of 23cab19 that had merged it
 What is found goes into the next manifest, so that later merges and recoveries lose nothing. If a sign can't be read, that owner hides all that is folded, and saves nothing.
 
 Two cases remain, and both need a wrong clock. A recovered database whose first commits are dated before its own creation hides them from scopes narrower than `*`.
-And commits that were dated ahead count as the fork's if its parent and its entry are both gone (`backups/old_fork_shows_misdated_commits`). Its bytes are then those of a fork
-that was made at an earlier version and made those commits itself. Two ways round that were weighed, and not built. To hide all the past of such a database would take their own history from the tenants of every
-database that is recovered from an old backup, under right clocks too. To hide it only where dates run ahead needs a sign of that, and there is none.
+And if a fork's parent and its entry are both gone, its bytes are those of a fork that was made at an earlier version and made the misdated commits itself. So once the dates show
+that such a database is a fork at all, all that it had at its first takeover by this release is [for `*` alone](bugs/old-fork-shows-misdated-commits.md).
 
 `recover --only` met this case for every old fork, since the whole log would put other databases' entries in a cluster for good. It now brings in just the entries of the forks that it recovers (`recover/fork_entries.rs`).
 

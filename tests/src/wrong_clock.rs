@@ -62,6 +62,11 @@ impl WrongClock {
             .unwrap();
     }
 
+    /// What gives any program this clock, in `LD_PRELOAD`.
+    pub fn library(&self) -> PathBuf {
+        self.0.path().join("shift.so")
+    }
+
     /// The program.
     pub fn program(&self) -> PathBuf {
         self.0.path().join("pagefold")

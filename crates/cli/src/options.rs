@@ -47,11 +47,10 @@ pub fn check_moment(text: &str) -> anyhow::Result<String> {
 
 /// The same, where `date` is asked only for such a time.
 pub fn parse_moment_by(text: &str, date: impl FnOnce() -> anyhow::Result<Timestamp>) -> anyhow::Result<At> {
-    let is_relative = parse_time(text).is_ok_and(|time| words::parse_time(text, UNIX_EPOCH) != Some(time));
     match text.trim().parse() {
         Ok(version) => Ok(At::Version(Version(version))),
         Err(_) if text.trim().eq_ignore_ascii_case("now") => Ok(At::Latest),
-        Err(_) => parse_time_from(text, if is_relative { date()? } else { now() })
+        Err(_) => parse_time_from(text, if words::is_relative_time(text) { date()? } else { now() })
             .map(At::Time)
             .map_err(|error| anyhow!("that is neither a version nor a time; {error}")),
     }
@@ -61,7 +60,7 @@ pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     parse_time_from(text, now())
 }
 
-fn parse_time_from(text: &str, date: Timestamp) -> anyhow::Result<Timestamp> {
+pub fn parse_time_from(text: &str, date: Timestamp) -> anyhow::Result<Timestamp> {
     words::parse_time(text, UNIX_EPOCH + Duration::from_micros(date.0))
         .with_context(|| format!("write a time since 1970, such as {}", words::TIME_FORMS))
 }

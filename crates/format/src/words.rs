@@ -31,6 +31,13 @@ pub fn parse_time(text: &str, now: SystemTime) -> Option<Timestamp> {
     time.as_microsecond().try_into().ok().map(Timestamp)
 }
 
+/// Whether a time is counted from the present, as `-5m` is.
+pub fn is_relative_time(text: &str) -> bool {
+    let text = Vec::from_iter(text.split_whitespace()).join(" ");
+    let span = text.strip_prefix(['-', '+']).or(text.strip_suffix(" ago"));
+    span.is_some_and(|span| humantime::parse_duration(span).is_ok())
+}
+
 /// How other tools print a time, once a zone of UTC has been written as `+0000`.
 const FOREIGN_FORMS: [&str; 7] = [
     "%a %b %d %H:%M:%S %z %Y",    // date

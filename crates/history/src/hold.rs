@@ -19,7 +19,7 @@ impl History {
 
     /// Places or lengthens a hold. When this succeeds, the hold would also survive a recovery.
     pub async fn set_hold(&self, until: Timestamp) -> Result<(), Error> {
-        if until <= self.archive.options.clock.wall() {
+        if until <= self.date() {
             return Err(Error::Invalid(format!("{} has passed; a hold must end later", words::time(until))));
         }
         let holding = self.holding.lock().await;

@@ -5,6 +5,7 @@
 //! get its databases. So a server usually has one lease and one log writer, and a group hears from its server pool
 //! alone. A server looks at a fixed number of others, so its cost does not grow with the cluster.
 
+mod heard;
 mod record;
 
 use std::cmp::Ordering;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::heard::{Heard, Reports};
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::placement::{Report, Server, ServerKey};
@@ -96,6 +98,7 @@ impl Sample {
 /// A changing sample of each server pool that this server has needed to know.
 pub struct Members {
     pub home: Arc<Group>,
+    pub heard: Mutex<Heard>,
     samples: Mutex<BTreeMap<u16, Sample>>,
     sampling: SingleFlight<u16, Result<(), Refusal>>,
     started: Instant,
@@ -128,6 +131,7 @@ impl Members {
     pub fn new(home: Arc<Group>, clock: Arc<dyn Clock>, archive: Arc<Archive>) -> Self {
         Self {
             home,
+            heard: Mutex::default(),
             samples: Mutex::default(),
             sampling: SingleFlight::default(),
             started: Instant::now(),

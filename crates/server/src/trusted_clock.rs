@@ -11,19 +11,16 @@ use futures::future::join_all;
 use pagefold_format::Timestamp;
 use pagefold_history::{Archive, Clock};
 use pagefold_protocol::Refusal;
-use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::groups::Groups;
 use crate::keys::Key;
-use crate::members::{self, HEARTBEAT, LONGEST_BEAT, Members, STALE};
+use crate::members::{self, HEARTBEAT, LONGEST_BEAT, Members, Reports};
 use crate::placement::host;
 
 const EVERY: Duration = Duration::from_secs(10);
-/// A report that has been made since a look as recent as this says what time it is.
-const RECENT: Duration = Duration::from_secs(25);
-/// How often it looks for a step of the date, and for new reports in the server's own sample.
+/// How often it looks for a step of the date.
 const TICK: Duration = Duration::from_millis(500);
 /// For so long after its start, a server reads the reports at each tick until it has been compared with two machines.
 const STARTING: Duration = Duration::from_secs(15);
@@ -33,59 +30,6 @@ const CLOSELY: Duration = Duration::from_millis(50);
 const MEASURE_EVERY: Duration = Duration::from_secs(300);
 const TO_CONNECT: Duration = Duration::from_millis(300);
 const MOST_PROBES: usize = 8;
-/// A sample with fewer servers than this is of the whole pool.
-const SMALL_POOL: usize = 32;
-
-type Reports = BTreeMap<String, Timestamp>;
-
-/// A report that has been seen to be made.
-struct Word {
-    time: Timestamp,
-    heard: Instant,
-    /// How old it may have been then.
-    age: Duration,
-}
-
-/// What other machines' clocks have shown.
-#[derive(Default)]
-pub struct Heard {
-    /// When the last look began, and what it found.
-    last: Option<(Instant, Reports)>,
-    /// By machine.
-    words: BTreeMap<String, Word>,
-}
-
-impl Heard {
-    /// Takes a look's reports, and says whether any is new.
-    ///
-    /// Whether a report is recent cannot be judged by the clock in question, but a dead server's stays put.
-    fn take(&mut self, began: Instant, reports: Reports) -> bool {
-        let (heard, mut is_new) = (Instant::now(), false);
-        self.words.retain(|_, word| heard < word.heard + STALE);
-        match &self.last {
-            Some((read, _)) if *read >= began => return false,
-            Some((read, before)) if heard < *read + RECENT => {
-                // A sample of a large pool may only have missed a server.
-                let had_all = before.len() < SMALL_POOL;
-                for (server, &time) in &reports {
-                    if before.get(server).map_or(had_all, |it| *it != time) {
-                        self.words.insert(host(server).into(), Word { time, heard, age: heard - *read });
-                        is_new = true;
-                    }
-                }
-            }
-            _ => {}
-        }
-        self.last = Some((began, reports));
-        is_new
-    }
-
-    /// What each machine's clock shows by now, at least.
-    fn times(&self) -> Vec<Timestamp> {
-        let now = |word: &Word| word.time.0.saturating_add(word.heard.elapsed().as_micros() as u64);
-        self.words.values().map(now).map(Timestamp).collect()
-    }
-}
 
 /// Keeps the archive's trusted clock in touch with the other machines' clocks.
 pub struct Clocks {
@@ -94,7 +38,6 @@ pub struct Clocks {
     pub members: Arc<Members>,
     pub archive: Arc<Archive>,
     pub clock: Arc<dyn Clock>,
-    pub heard: Mutex<Heard>,
 }
 
 impl Clocks {
@@ -123,12 +66,18 @@ impl Clocks {
         Some(self.hear(began, all.into_iter().map(|it| (it.address, it.reported)).collect()))
     }
 
+    /// Takes the reports of the sample that the heartbeat has just read.
+    pub fn check(&self, reports: &Reports) {
+        if let Some((began, _)) = self.members.reports().filter(|(_, sampled)| sampled == reports) {
+            self.hear(began, reports.clone());
+        }
+    }
+
     fn hear(&self, began: Instant, mut reports: Reports) -> Reports {
         reports.retain(|server, _| host(server) != host(&self.address));
-        let mut heard = self.heard.lock();
+        let mut heard = self.members.heard.lock();
         if heard.take(began, reports.clone()) {
-            let age = heard.words.values().map(|word| word.age).max().unwrap_or_default();
-            self.archive.trusted_clock().compare_within(heard.times(), age);
+            self.archive.trusted_clock().compare_within(heard.times(), heard.error());
         }
         reports
     }
@@ -153,9 +102,6 @@ impl Clocks {
         loop {
             trusted_clock.watch();
             sleep(TICK).await;
-            if let Some((began, reports)) = self.members.reports() {
-                self.hear(began, reports);
-            }
             if !trusted_clock.disagrees_with(trusted_clock.date()) {
                 measured = None;
             } else if measured.is_none_or(|at| at.elapsed() > MEASURE_EVERY) {
@@ -175,7 +121,7 @@ impl Clocks {
                 tracing::debug!(%refusal, "could not note the time");
             }
             sleep(EVERY).await;
-            if let Some(latest) = self.heard.lock().times().into_iter().max() {
+            if let Some(latest) = self.members.heard.lock().times().into_iter().max() {
                 self.archive.trusted_clock().second(latest);
             }
         }

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use pagefold_callbacks::{During, Failure};
-use pagefold_client::{At, Client, Connection, Error, Files, Place, Settings, Target, Writers};
-use pagefold_format::{Version, words};
+use pagefold_client::{Admin, At, Client, Connection, Error, Files, Place, Settings, Target, Writers};
+use pagefold_format::{Timestamp, Version, words};
 
 use crate::database::Database;
 use crate::{alias, ffi};
@@ -56,11 +56,7 @@ pub fn database(
         check_spelling(parameters)?;
         let mut target = target(name, parameters, flags)?;
         target.create &= why_not_create.is_none();
-        let mut settings = Settings::from_env()?;
-        if let Some(url) = parameters.text(c"url") {
-            settings.redirect(url);
-        }
-        settings.token = parameters.text(c"token").or(settings.token);
+        let settings = settings(parameters)?;
         let staleness = staleness(parameters)?;
         let from_environment = || env::var("PAGEFOLD_WRITERS").ok().filter(|text| !text.is_empty());
         let writers =
@@ -84,6 +80,24 @@ pub fn database(
     })
 }
 
+fn settings(parameters: &dyn Parameters) -> Result<Settings, Error> {
+    let mut settings = Settings::from_env()?;
+    if let Some(url) = parameters.text(c"url") {
+        settings.redirect(url);
+    }
+    settings.token = parameters.text(c"token").or(settings.token);
+    Ok(settings)
+}
+
+/// A time such as `-5m` is counted from the cluster's date.
+fn parse_time(text: &str, parameters: &dyn Parameters) -> Result<Option<Timestamp>, Error> {
+    let now = match words::is_relative_time(text) {
+        true => Admin::new(Client::shared(settings(parameters)?)?).present()?.date,
+        false => Timestamp(0),
+    };
+    Ok(words::parse_time(text, SystemTime::UNIX_EPOCH + Duration::from_micros(now.0)))
+}
+
 fn target(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<Target, Error> {
     let invalid = |message: &str| Error::Invalid(message.into());
     if is_path(name.as_bytes()) {
@@ -102,7 +116,7 @@ fn target(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<Targe
     }
     let at = match (parameters.text(c"at"), parameters.text(c"version")) {
         (None, None) => At::Latest,
-        (Some(time), None) => At::Time(words::parse_time(&time, SystemTime::now()).ok_or_else(|| {
+        (Some(time), None) => At::Time(parse_time(&time, parameters)?.ok_or_else(|| {
             invalid(&format!("at={time} is not a time since 1970; write it as {}", words::TIME_FORMS))
         })?),
         (None, Some(version)) => At::Version(Version(version.parse().map_err(|_| {

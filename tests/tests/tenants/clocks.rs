@@ -1,6 +1,6 @@
 //! "Now" is the cluster's, and a time keeps all that was typed.
 
-use pagefold_tests::{Sql, WrongClock, output};
+use pagefold_tests::{Sql, WrongClock, extension, output};
 
 use crate::{Fleet, assert_fails};
 
@@ -25,6 +25,27 @@ fn the_callers_clock_counts_for_nothing() {
             run(&format!("query tenants/* SELECT*FROM[t] --csv --at {at}")),
             "database,v\ntenants/a,1\n"
         );
+    }
+}
+
+#[test]
+fn nor_does_it_in_a_hold_or_a_uri() {
+    let (fleet, clock) = (Fleet::serve(), WrongClock::right());
+    fleet.open("tenants/a").run("CREATE TABLE t(v); INSERT INTO t VALUES (4711)");
+    clock.set_ahead_by(-7200);
+    let mut hold = fleet.pagefold.client(clock.program());
+    let held = output(hold.args(["hold", "tenants/a", "--until", "+3h"]).env("PAGEFOLD_TOKEN", &fleet.token));
+    let until: jiff::Timestamp =
+        held.trim().trim_end_matches('.').rsplit(' ').next().unwrap().parse().unwrap();
+    assert!(until.as_second() > jiff::Timestamp::now().as_second() + 7200, "{held}");
+
+    for seconds in [-7200, 7200] {
+        clock.set_ahead_by(seconds);
+        let mut shell = fleet.pagefold.client("sqlite3");
+        shell.env("LD_PRELOAD", clock.library()).env("PAGEFOLD_TOKEN", &fleet.token);
+        shell.arg(":memory:").arg(format!(".load {}", extension().display()));
+        shell.args([".open file:tenants/a?vfs=pagefold&at=-0s", "SELECT v FROM t"]);
+        assert_eq!(output(&mut shell), "4711\n");
     }
 }
 

@@ -2,9 +2,8 @@ use std::io::{self, IsTerminal};
 
 use anyhow::ensure;
 use pagefold_client::Name;
-use pagefold_format::Timestamp;
 
-use crate::options::{admin, agrees, now, parse_time};
+use crate::options::{admin, agrees, parse_time, parse_time_from};
 use crate::output;
 
 const MICROSECONDS_IN_A_DAY: u64 = 86_400_000_000;
@@ -21,23 +20,26 @@ pub struct Args {
     // default, since it keeps all its packs and can't be shortened. Set one where history must be kept until
     // a date. See journal/backup-only-adds.md.
     /// When the hold ends, such as 2030-01-01T00:00:00Z, or +90d
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    until: Option<Timestamp>,
+    #[arg(long, value_name = "TIME", value_parser = |text: &str| parse_time(text).map(|_| text.to_owned()))]
+    until: Option<String>,
     /// Do not ask before a hold of over a year
     #[arg(long, short)]
     yes: bool,
 }
 
 pub fn run(Args { name, until, yes }: Args) -> anyhow::Result<()> {
+    let admin = admin()?;
+    let now = until.as_ref().map(|_| admin.present()).transpose()?.map(|it| it.date).unwrap_or_default();
+    let until = until.map(|text| parse_time_from(&text, now)).transpose()?;
     if let Some(until) = until.filter(|_| !yes && io::stdin().is_terminal()) {
-        let years = (until.0.saturating_sub(now().0) / MICROSECONDS_IN_A_DAY) as f64 / DAYS_IN_A_YEAR;
+        let years = (until.0.saturating_sub(now.0) / MICROSECONDS_IN_A_DAY) as f64 / DAYS_IN_A_YEAR;
         let warning = format!(
             "This keeps {name} and all of its history for {years:.1} years, until {}. Nobody can shorten that.",
             output::time(until)
         );
         ensure!(years <= 1.0 || agrees(&warning, &name)?, "no hold was placed");
     }
-    output::print(match admin()?.hold(name.as_str(), until)? {
+    output::print(match admin.hold(name.as_str(), until)? {
         Some(until) => format!("{name} is held until {}.", output::time(until)),
         None => format!("{name} is not held."),
     })

@@ -676,14 +676,14 @@ async fn after_any_steps_that_end_at_the_right_date_a_time_is_exact_or_refused()
             let size = [7, 30, 120, 3600, 86_400][random.usize(..5)] * 1_000_000;
             let next = if round == 0 || round == 5 { 0 } else { size * random.i64(-1..=1) };
             world.clock.jump(next - std::mem::replace(&mut error, next));
-            for _ in 0..random.u32(1..4) {
+            for left in (0..random.u32(1..4)).rev() {
                 world.clock.pass(random.u32(1..200) * SECOND);
                 db.edit([1]).await;
                 world.clock.pass(random.u32(1..200) * SECOND);
                 truths.push((
                     Timestamp(world.clock.wall().0.strict_add_signed(-error)),
                     db.head(),
-                    round == 0,
+                    round == 0 && left > 0,
                 ));
             }
             if random.bool() {
