@@ -201,7 +201,7 @@ impl Steps {
         for (it, next) in wrong.iter().zip(wrong[1..].iter().chain([step])) {
             error += if it.is_measured { it.by } else { 0 };
             let doubt = match error > 0 {
-                true => Misdated::new(moved(it.to, -error), next.newest),
+                true => Misdated::new(moved(it.to, -error).max(wrong[0].newest), next.newest),
                 // Commits that were dragged along are later by less, but none is later than the step.
                 false => Misdated::new(it.to.max(it.newest), moved(next.newest, -error).min(step.to)),
             };

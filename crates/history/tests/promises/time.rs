@@ -666,7 +666,7 @@ async fn a_downtime_puts_no_time_in_doubt_and_neither_does_a_later_jump_that_dat
 
 #[tokio::test]
 async fn after_any_steps_that_end_at_the_right_date_a_time_is_exact_or_refused() {
-    for seed in 0..60 {
+    for seed in 0..300 {
         let (world, mut random) = (World::new(), fastrand::Rng::with_seed(seed));
         let server = world.server();
         let mut db = world.create_on(server.clone(), 1).await;
