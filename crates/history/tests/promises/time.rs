@@ -696,7 +696,8 @@ async fn after_any_steps_that_end_at_the_right_date_a_time_is_exact_or_refused()
         for (time, commit, must_open) in truths {
             match db.history.version_at(time).await {
                 Ok(answer) => assert_eq!(answer, commit, "seed {seed}"),
-                refusal => assert!(is_unknown(refusal) && !must_open, "seed {seed}"),
+                Err(refusal) if must_open => panic!("seed {seed}: {refusal}"),
+                refusal => assert!(is_unknown(refusal), "seed {seed}"),
             }
         }
     }
