@@ -241,7 +241,13 @@ impl Steps {
     /// Takes note that commits which were made after a time have been dragged along to `time`.
     pub fn note_dragged(&mut self, made_after: Timestamp, time: Timestamp) {
         // They lie a microsecond apart, so the margin spares a write for each.
-        Misdated { after: made_after, until: after(time, SKEW) }.add_to(&mut self.settled);
+        let doubt = Misdated { after: made_after, until: after(time, SKEW) };
+        // If the date has only gone back, they were not dragged at all should that prove to be the error.
+        let has_gone_ahead = self.open.iter().any(|it| it.is_measured && it.by > 0);
+        match self.open.iter_mut().find(|it| it.is_measured && !has_gone_ahead && made_after < it.from) {
+            Some(step) => step.doubt = Misdated::span(step.doubt, Some(doubt)),
+            None => doubt.add_to(&mut self.settled),
+        }
         self.revision += 1;
     }
 }

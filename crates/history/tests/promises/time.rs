@@ -669,6 +669,7 @@ async fn after_any_steps_that_end_at_the_right_date_a_time_is_exact_or_refused()
     for seed in 0..300 {
         let (world, mut random) = (World::new(), fastrand::Rng::with_seed(seed));
         let server = world.server();
+        server.trusted_clock().set(world.clock.wall());
         let mut db = world.create_on(server.clone(), 1).await;
         db.load(10).await;
         let (mut error, mut truths) = (0, Vec::new());
