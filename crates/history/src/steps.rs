@@ -244,9 +244,11 @@ impl Steps {
         let doubt = Misdated { after: made_after, until: after(time, SKEW) };
         // If the date has only gone back, they were not dragged at all should that prove to be the error.
         let has_gone_ahead = self.open.iter().any(|it| it.is_measured && it.by > 0);
+        let first_step = self.open.iter().find(|it| it.is_measured && has_gone_ahead);
+        let last_sound = first_step.map_or(made_after, |it| it.newest);
         match self.open.iter_mut().find(|it| it.is_measured && !has_gone_ahead && made_after < it.from) {
             Some(step) => step.doubt = Misdated::span(step.doubt, Some(doubt)),
-            None => doubt.add_to(&mut self.settled),
+            None => Misdated { after: made_after.max(last_sound), ..doubt }.add_to(&mut self.settled),
         }
         self.revision += 1;
     }
