@@ -680,7 +680,8 @@ async fn after_any_steps_that_end_at_the_right_date_a_time_is_exact_or_refused()
             for left in (0..random.u32(1..4)).rev() {
                 world.clock.pass(random.u32(1..200) * SECOND);
                 db.edit([1]).await;
-                world.clock.pass(random.u32(1..200) * SECOND);
+                // A commit's own date opens that commit, so no such time is asked for.
+                world.clock.pass(Duration::from_micros(random.u64(1..200_000_000)));
                 truths.push((
                     Timestamp(world.clock.wall().0.strict_add_signed(-error)),
                     db.head(),
