@@ -153,6 +153,35 @@ pub enum Request {
     ForgetOthers,
     /// Leaves a tombstone for a lost database whose drop can no longer be undone.
     Expire(DatabaseId),
+    /// Like `Lock`, but the end of another run in this cluster does not end it. The number is this run's.
+    LockFor(u64),
+    /// Ends that.
+    UnlockFor(u64),
+    /// Takes the name of a database that is about to come back, so that it is listed as lost until then.
+    KeepName(Listing),
+    /// Keeps what the operator has yet to be told of a reserved id, or with no words forgets it.
+    SetUntold(Untold),
+    /// Lists those, in order of id.
+    ListUntold {
+        /// The last id of the previous answer.
+        after: DatabaseId,
+    },
+}
+
+/// What has gone wrong in the recovery of a database, until some command has said so.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Untold {
+    /// Its new id.
+    pub database: DatabaseId,
+    /// In words.
+    pub problems: Vec<String>,
+}
+
+impl Untold {
+    /// The words for a database that could not have its own name.
+    pub fn renamed(own: &str, given: &Name) -> String {
+        format!("{own} is recovered as {given}, since another has its name")
+    }
 }
 
 /// What those requests return.
@@ -189,6 +218,8 @@ pub enum Answer {
     Order(Option<u64>),
     /// For `CallOthers`: the servers that may be running, of each cluster that could not be told.
     Unreached(Vec<String>),
+    /// For `ListUntold`. It is empty if there are no more.
+    Untold(Vec<Untold>),
 }
 
 /// What a database's group says of it.

@@ -54,6 +54,13 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 | recovery::Request::ForgetOthers
                 | recovery::Request::Expire(_),
             )) => V5,
+            Self::Cluster(Cluster::Recovery(
+                recovery::Request::LockFor(_)
+                | recovery::Request::UnlockFor(_)
+                | recovery::Request::KeepName(_)
+                | recovery::Request::SetUntold(_)
+                | recovery::Request::ListUntold { .. },
+            )) => V6,
             Self::Cluster(Cluster::RouteHolder { .. } | Cluster::Examine { .. }) => V5,
             Self::Cluster(Cluster::Present | Cluster::AnnounceCopy(_)) => V6,
             Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
@@ -134,6 +141,7 @@ impl Answer {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
+            Self::Admin(admin::Answer::Recovery(recovery::Answer::Untold(_))) => V6,
             Self::Admin(admin::Answer::Present(_)) => V6,
             Self::Stopwatch(_) | Self::Transaction(transaction::Answer::Expired) => V6,
             Self::Identity(_) | Self::Compared(_) | Self::Admin(admin::Answer::Examined(..)) => V5,

@@ -4,12 +4,22 @@ use std::borrow::Borrow;
 
 use crate::admin::{Cluster, Manage};
 use crate::conditions::{Bases, Conditions};
-use crate::{Request, region, storage, transaction};
+use crate::{Request, recovery, region, storage, transaction};
 
 /// What to send a server of version 5 in place of a request that it lacks, if it has another way.
 pub fn write_request<T>(request: &Request<T>) -> Option<Request> {
     if let Request::Manage(database, Manage::Storage(storage::Request::PurgeRelative(time))) = request {
         return Some(Request::Manage(*database, Manage::Storage(storage::Request::Purge(*time))));
+    }
+    if let Request::Cluster(Cluster::Recovery(step)) = request {
+        use recovery::Request::*;
+        return Some(Request::Cluster(Cluster::Recovery(match step {
+            LockFor(_) => Lock,
+            UnlockFor(_) => Unlock,
+            // It keeps none of these.
+            KeepName(_) | SetUntold(_) | ListUntold { .. } => Time,
+            _ => return None,
+        })));
     }
     let Request::Cluster(Cluster::Region(request)) = request else { return None };
     Some(Request::Cluster(Cluster::Region(match request {

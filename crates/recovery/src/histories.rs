@@ -34,7 +34,9 @@ pub async fn histories<'a>(tips: &[Tip<'a>]) -> Result<Vec<History<'a>>, Error> 
     'tips: for tip in tips {
         for history in &mut histories {
             let (source, first) = history[0];
-            if first.includes(&**source.store, tip.1).await? {
+            // A drop is no write, but a history that went on without it does not have it.
+            let lacks_drop = first.last_write() > tip.1.last_write() && first.has_missed_drop_of(tip.1);
+            if !lacks_drop && first.includes(&**source.store, tip.1).await? {
                 history.push(tip);
                 continue 'tips;
             }

@@ -8,15 +8,23 @@ use pagefold_history::Checkpoint;
 
 use crate::histories::Tip;
 
-/// For each label, the tip that stands for the database: one that is live, or else the last that was dropped.
+/// For each label, the tip that stands for the database: one that is live and has missed no drop of a later copy, or
+/// else the last that was dropped.
 pub struct Successors<'a>(BTreeMap<(String, Timestamp), &'a Checkpoint>);
 
 impl<'a> Successors<'a> {
     pub fn among(tips: impl Iterator<Item = &'a Checkpoint>) -> Self {
         let mut tips = Vec::from_iter(tips);
-        tips.sort_by_key(|it| {
+        let mut drops = BTreeMap::<_, Vec<&Checkpoint>>::new();
+        for tip in tips.iter().filter(|it| it.dropped().is_some()) {
+            drops.entry(key(tip)).or_default().push(tip);
+        }
+        tips.sort_by_cached_key(|it| {
+            let is_missed =
+                |other: &&Checkpoint| other.is_later_copy_than(it) && it.has_missed_drop_of(other);
+            let is_live = it.dropped().is_none() && !drops.get(&key(it)).into_iter().flatten().any(is_missed);
             let dropped = it.dropped().map(|dropped| dropped.at);
-            (!it.is_tombstone(), it.retired.is_none(), dropped.is_none(), dropped, it.through)
+            (!it.is_tombstone(), it.retired.is_none(), is_live, dropped, it.through)
         });
         Self(tips.into_iter().map(|it| (key(it), it)).collect())
     }

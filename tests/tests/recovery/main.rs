@@ -11,6 +11,7 @@ mod drops;
 mod false_success;
 mod groups;
 mod histories;
+mod interrupted;
 mod kept_stores;
 mod late;
 mod mixed;
@@ -20,6 +21,7 @@ mod pack_store;
 mod record;
 mod rehearsals;
 mod shrinking;
+mod walk;
 
 use std::collections::BTreeMap;
 use std::fs;

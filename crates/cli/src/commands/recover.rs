@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use pagefold_client::{Error, Name};
-use pagefold_recovery::{Choose, Cluster, Options, Progress, Recovered, recover};
+use pagefold_recovery::{Choose, Cluster, Options, Progress, Recovered, Report, recover};
 use pagefold_store::{Cells, PackStore};
 use serde_json::json;
 
@@ -86,21 +86,34 @@ pub async fn run(args: Args) -> Result<()> {
     let report =
         output::showing("Recovering", &progress, recover(&cluster, from, &options, &progress)).await?;
 
+    // A reader that has left must not keep the problems from being told.
+    let printed = print(&report, &args.format, args.dry_run);
+    output::warn(&report.warnings);
+    if report.problems.is_empty() {
+        return printed;
+    }
+    output::complain(format!("not all is recovered:\n  {}", output::lines(&report.problems)));
+    if !args.dry_run {
+        report.mark_as_told(&cluster).await.context("the next run may say some of that again")?;
+    }
+    pagefold_store::exit_if_rados_runs(1);
+    std::process::exit(1)
+}
+
+fn print(report: &Report, format: &Format, is_dry_run: bool) -> Result<()> {
     let row = |it: &Recovered| json!({"name": it.name, "recovered_to": output::time(it.through), "version": it.version, "dropped": it.is_dropped});
-    args.format.rows(report.recovered.iter().map(row).collect())?;
-    if !args.format.json {
-        let verb = if args.dry_run { "Would recover" } else { "Recovered" };
+    format.rows(report.recovered.iter().map(row).collect())?;
+    if !format.json {
+        let verb = if is_dry_run { "Would recover" } else { "Recovered" };
         let recovered = output::databases(report.recovered.len());
         output::print(format!("{verb} {recovered}. The cluster had {} already.", report.present))?;
     }
-    if !args.format.json && !report.recovered.is_empty() {
+    if !format.json && !report.recovered.is_empty() {
         output::print(
             "Any later commits are lost, and the ids that they gave to rows will be given again, AUTOINCREMENT too. \
              Look at whatever has kept such ids.",
         )?;
     }
-    output::warn(&report.warnings);
-    ensure!(report.problems.is_empty(), "not all is recovered:\n  {}", output::lines(&report.problems));
     Ok(())
 }
 

@@ -132,6 +132,19 @@ impl Checkpoint {
             && recovery.is_some_and(|gap| gap.resumed >= other.through)
     }
 
+    /// Whether this is live only because it was not seen since the drop that `other` records.
+    pub fn has_missed_drop_of(&self, other: &Self) -> bool {
+        let is_left_behind = self.has_diverged() && other.retired.is_none();
+        self.dropped().is_none()
+            && other.dropped().is_some_and(|it| is_left_behind || it.at > self.last_change())
+    }
+
+    /// Whether this was following its source after `other` had last done so, if that ever did.
+    pub fn is_later_copy_than(&self, other: &Self) -> bool {
+        let heard = |it: &Self| it.manifest.extras.mirror.map(|mirror| mirror.through);
+        self.is_twin_of(other) && heard(self) > heard(other)
+    }
+
     /// Whether `other` was still going on, idle or not, after this had been recovered from it.
     fn is_outlived_by(&self, other: &Self) -> bool {
         let mut recoveries = self.manifest.extras.gaps.iter().filter(|gap| gap.is_recovery());

@@ -7,6 +7,7 @@ mod fork_entries;
 mod others;
 mod outage;
 mod plan;
+mod untold;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ use pagefold_client::Error::Invalid;
 use pagefold_client::{Listing, Name, Partial};
 use pagefold_format::{DatabaseId, Locator, Timestamp, Version};
 use pagefold_history::{Checkpoint, Damage, Now, Supply};
-use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State};
+use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State, Untold};
 use pagefold_store::PackStore;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -37,6 +38,8 @@ const PARALLEL_COPIES: usize = 16;
 /// not grow with the size. Beyond it, only their lengths are checked.
 const READ_IN_ALL: u64 = 2 << 30;
 const READ_OF_EACH: u64 = 64 << 20;
+/// In characters. The cluster keeps it in one record.
+const LONGEST_REASON: usize = 16_000;
 /// A server looks for announcements every 5 s, and then for its databases' fences.
 const TO_HEAR_OF_A_FENCE: Duration = Duration::from_secs(10);
 
@@ -94,6 +97,8 @@ pub struct Report {
     pub problems: Vec<String>,
     /// What else an operator should know.
     pub warnings: Vec<String>,
+    /// The ids of which the cluster keeps problems that are among those.
+    untold: Vec<DatabaseId>,
 }
 
 struct Recovery<'a> {
@@ -114,6 +119,10 @@ struct Recovery<'a> {
     gone: RefCell<BTreeSet<(String, DatabaseId)>>,
     /// Those of them that were lost before their cluster had purged them.
     expired: RefCell<Vec<(String, DatabaseId)>>,
+    /// The number by which it holds the lock.
+    run: u64,
+    /// The ids of which earlier runs have left something untold.
+    untold: BTreeSet<DatabaseId>,
 }
 
 /// The sources' tips of one database.
@@ -129,7 +138,8 @@ pub async fn recover(
     options: &Options,
     progress: &Progress,
 ) -> Result<Report, Error> {
-    let work = |outage| survey_and_recover(cluster, from.as_ref(), options, progress, outage);
+    let run = fastrand::u64(..);
+    let work = |outage| survey_and_recover(cluster, from.as_ref(), options, progress, run, outage);
     if options.dry_run {
         return work(None).await;
     }
@@ -141,22 +151,32 @@ pub async fn recover(
     {
         replace_store_if_covered(cluster, &**from).await?;
     }
-    match cluster.step(Request::Lock).await {
+    match cluster.step(Request::LockFor(run)).await {
         // The lock needs every cell, and no database's safety rests on it.
         Err(error @ pagefold_client::Error::Unavailable(_)) => {
             return work(Some(error.into())).await;
         }
         locked => locked?,
     };
-    let done = Notify::new();
-    // If the lock lapses, the worst is that two clusters each get some of the databases.
+    let (done, overtaken) = (Notify::new(), Notify::new());
     let renew = async {
         while timeout(LOCK_TERM / 5, done.notified()).await.is_err() {
-            let _ = cluster.step(Request::Lock).await;
+            if let Err(Invalid(_)) = cluster.step(Request::LockFor(run)).await
+                && !progress.is_waiting()
+            {
+                overtaken.notify_one();
+            }
         }
     };
-    let (outcome, ()) = tokio::join!(work(None).inspect(|_| done.notify_one()), renew);
-    let _ = cluster.step(Request::Unlock).await;
+    // Its lock has lapsed, as in a pause. To go on would take databases back from the cluster that has it now.
+    let work = async {
+        tokio::select! {
+            outcome = work(None) => outcome,
+            () = overtaken.notified() => Err(lost_lock()),
+        }
+    };
+    let (outcome, ()) = tokio::join!(work.inspect(|_| done.notify_one()), renew);
+    let _ = cluster.step(Request::UnlockFor(run)).await;
     outcome
 }
 
@@ -178,6 +198,7 @@ async fn survey_and_recover(
     from: Option<&Arc<dyn PackStore>>,
     options: &Options,
     progress: &Progress,
+    run: u64,
     outage: Option<Error>,
 ) -> Result<Report, Error> {
     // In this order, a backup of this cluster is not ahead of it.
@@ -232,6 +253,8 @@ async fn survey_and_recover(
         alone_from,
         gone,
         expired,
+        run,
+        untold: untold::list(cluster).await?.into_iter().map(|it| it.database).collect(),
     };
     recovery.note_outage();
 
@@ -291,6 +314,9 @@ async fn survey_and_recover(
         // A fork that was made meanwhile may have packs that its parent let go of before they were checked.
         let late = recovery.attempt("databases that were made meanwhile", recovery.latecomers(&named)).await;
         recovery.repair_undescribed(late.iter().flatten().filter(is_undescribed)).await;
+    }
+    if let Err(error) = recovery.note_untold().await {
+        recovery.note(format!("what an interrupted run may have lost could not be read: {error}"));
     }
     if options.release
         && !options.dry_run
@@ -453,6 +479,7 @@ impl Recovery<'_> {
             return Ok(());
         }
         self.confirm(&plans).await?;
+        self.unless_overtaken().await?;
         let (taken, has_rival) = (self.to_call_about(&plans), !self.taken_from_others(&plans).is_empty());
         let clear = async |plan: &Plan| self.attempt(&plan.rescue.latest.label.name, self.clear(plan)).await;
         let cleared: Vec<_> = stream::iter(&plans).map(clear).buffered(PARALLEL_DATABASES).collect().await;
@@ -467,6 +494,9 @@ impl Recovery<'_> {
         // The lost interval ends at the adoption, and must cover all that the old cluster still acknowledges.
         if !self.options.dry_run && !rescues.is_empty() {
             self.wait_to_be_alone().await;
+            self.unless_overtaken().await?;
+            // Before the adoption of a held database sets a single machine's count of time back.
+            self.end_expired_drops().await;
         }
 
         // Of two with one name, the later must have taken it from the other, in a drop that the source has missed.
@@ -487,6 +517,9 @@ impl Recovery<'_> {
             newest.get(&label.name).is_none_or(|newest| it.dropped.is_none() && *newest <= label.created)
         };
         let (first, second): (Vec<_>, Vec<_>) = rescues.into_iter().partition(is_first);
+        let live =
+            first.iter().filter(|it| it.dropped.is_none() && it.beside.is_none() && !self.options.dry_run);
+        stream::iter(live).for_each_concurrent(PARALLEL_DATABASES, |it| self.keep_name(&it.latest)).await;
         for rescues in [first, second] {
             let start =
                 stream::iter(rescues).map(|rescue| self.start(rescue, budget)).buffered(PARALLEL_DATABASES);
@@ -495,6 +528,29 @@ impl Recovery<'_> {
             families.for_each_concurrent(PARALLEL_COPIES, |family| self.copy_family(family)).await;
         }
         Ok(())
+    }
+
+    /// For after a wait, in which the lock may have lapsed.
+    async fn unless_overtaken(&self) -> Result<(), Error> {
+        if !self.options.dry_run
+            && self.outage.is_none()
+            && let Err(Invalid(_)) = self.cluster.step(Request::LockFor(self.run)).await
+        {
+            return Err(lost_lock());
+        }
+        Ok(())
+    }
+
+    /// Has a database listed before any comes back, so that no command takes some of them for all.
+    async fn keep_name(&self, Checkpoint { id, label, .. }: &Checkpoint) {
+        let Ok(name) = label.name.parse() else { return };
+        let lost =
+            Listing { name, id: *id, group: self.cluster.locator.group_of(*id), created: label.created };
+        match self.cluster.step(Request::KeepName(lost)).await {
+            // Its next step is refused too, and says why.
+            Ok(_) | Err(Invalid(_)) => {}
+            Err(error) => self.warn(format!("{} is not listed until it is back: {error}", label.name)),
+        }
     }
 
     /// Tells every server on the pack store of the fences, or in an outage those whose cells are up.
@@ -556,7 +612,7 @@ impl Recovery<'_> {
                 .for_each(|why| self.warn(format!("{name} is repaired: {why}, and was put back")));
             if self.options.dry_run {
                 let checkpoint = rescue.complete(choice.checkpoint);
-                self.note_losses(&checkpoint, &choice.losses);
+                self.report.borrow_mut().problems.extend(describe_losses(&checkpoint, &choice.losses));
                 self.note_recovered(name.parse().map_err(pagefold_client::Error::from)?, &checkpoint);
                 return Ok(None);
             }
@@ -649,18 +705,20 @@ impl Recovery<'_> {
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Error> {
         let checkpoint = rescue.complete(checkpoint);
-        self.cluster.step(Request::Adopt { database, checkpoint: checkpoint.encode(), copied_to }).await?;
-        self.note_losses(&checkpoint, &losses);
-        self.finish(database, &checkpoint).await
-    }
-
-    fn note_losses(&self, checkpoint: &Checkpoint, losses: &[String]) {
-        let (name, version) = (&checkpoint.label.name, checkpoint.head().version);
-        let but =
-            if checkpoint.has_damage() { ", without the versions that need what is damaged" } else { "" };
-        if !losses.is_empty() {
-            self.note(format!("{name} is recovered up to version {version}{but}: {}", losses.join("; ")));
+        let loss = describe_losses(&checkpoint, &losses);
+        if let Some(loss) = &loss {
+            untold::set(self.cluster, database, vec![loss.clone()]).await?;
         }
+        self.cluster.step(Request::Adopt { database, checkpoint: checkpoint.encode(), copied_to }).await?;
+        if loss.is_none() && self.untold.contains(&database) {
+            // An earlier run had less to give, and only the first adoption counts.
+            let adopted = self.cluster.newest_checkpoint(database).await?;
+            if adopted.is_some_and(|it| it.head() == checkpoint.head() && !it.has_damage()) {
+                untold::set(self.cluster, database, Vec::new()).await?;
+            }
+        }
+        self.report.borrow_mut().problems.extend(loss);
+        self.finish(database, &checkpoint).await
     }
 
     fn note_recovered(&self, name: Name, checkpoint: &Checkpoint) {
@@ -678,10 +736,7 @@ impl Recovery<'_> {
         self.wait_to_be_alone().await;
         let name = self.publish(database).await?;
         if name.as_str() != checkpoint.label.name {
-            self.note(format!(
-                "{} is recovered as {name}, since another has its name",
-                checkpoint.label.name
-            ));
+            self.note(Untold::renamed(&checkpoint.label.name, &name));
         }
         self.note_recovered(name, checkpoint);
         Ok(())
@@ -815,12 +870,28 @@ impl UnionFind {
     }
 }
 
+fn describe_losses(checkpoint: &Checkpoint, losses: &[String]) -> Option<String> {
+    let (name, version) = (&checkpoint.label.name, checkpoint.head().version);
+    let but = if checkpoint.has_damage() { ", without the versions that need what is damaged" } else { "" };
+    let mut why = losses.join("; ");
+    if let Some((end, _)) = why.char_indices().nth(LONGEST_REASON) {
+        why.replace_range(end.., "…");
+    }
+    (!losses.is_empty()).then(|| format!("{name} is recovered up to version {version}{but}: {why}"))
+}
+
 fn name_in(tips: &Tips) -> String {
     tips[0].1.label.name.clone()
 }
 
 fn nothing_left(losses: String) -> Error {
     Error::Store(pagefold_history::Error::Damaged(losses))
+}
+
+fn lost_lock() -> Error {
+    Error::Refused(
+        "another cluster has begun to recover from this pack store, so this recovery has stopped".into(),
+    )
 }
 
 fn unexpected() -> Error {

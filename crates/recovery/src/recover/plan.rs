@@ -106,6 +106,16 @@ impl Recovery<'_> {
                 describe(history[0].1)
             )));
         }
+        let is_left_behind = |it: &Checkpoint| it.dropped().is_none() && it.retired.is_some();
+        if !self.options.histories.contains(&Choose::Last)
+            && rescue.dropped.is_none()
+            && history.iter().all(|(_, it)| is_left_behind(it) && !self.options.names(it))
+        {
+            return Err(Error::Refused(format!(
+                "its source went on with another history, which is gone. For the one that the backup has, choose {}",
+                describe(history[0].1)
+            )));
+        }
         let is_held = |(source, tip): &&Tip| source.is_own && tip.hold() > Some(self.now.certain);
         if let Some((_, held)) = tips.iter().find(is_held)
             && !history.iter().any(|(source, _)| source.is_own)
@@ -213,7 +223,7 @@ impl Recovery<'_> {
             }
             return Ok(Vec::new());
         }
-        let ours = match self.own.survey.newest_of(listing.id).filter(|_| !is_repair) {
+        let mut ours = match self.own.survey.newest_of(listing.id).filter(|_| !is_repair) {
             Some(surveyed) => surveyed.clone(),
             None => self.current(listing.id).await?,
         };
@@ -221,6 +231,14 @@ impl Recovery<'_> {
             self.repair(listing, others).await?;
         }
         let (histories, mut plans) = (histories(others).await?, Vec::<Plan>::new());
+        for history in &histories {
+            if !self.options.dry_run
+                && ours.dropped().is_none()
+                && ours.last_write() < history[0].1.last_write()
+            {
+                ours = self.with_log(listing).await?.unwrap_or(ours);
+            }
+        }
         let mut chosen: Tips = others.iter().filter(|(_, tip)| self.options.names(tip)).copied().collect();
         let has_choice = !chosen.is_empty() || self.options.histories.contains(&Choose::Last);
         let last =
@@ -252,6 +270,15 @@ impl Recovery<'_> {
             }
         }
         Ok(plans)
+    }
+
+    /// A checkpoint that also has the commits in a database's log, unless it can't be opened under its name.
+    async fn with_log(&self, listing: &Listing) -> Result<Option<Checkpoint>, Error> {
+        let name = listing.name.clone();
+        let Ok(bytes) = self.cluster.call(move |admin| admin.borrow_checkpoint(name.as_str())).await else {
+            return Ok(None);
+        };
+        Ok(Some(Checkpoint::decode(&bytes)?).filter(|it| it.id == listing.id))
     }
 
     /// Whether a recovery that is run again has brought a history back already, in the place of `ours` or beside it.

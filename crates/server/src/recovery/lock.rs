@@ -18,20 +18,22 @@ use crate::groups::Groups;
 const FOLDER: &str = "recovering";
 const HELD: &str = ".held";
 
-/// It is the cluster's and not the command's, so a recovery that was killed can be run again at once.
+/// It is the cluster's and not the command's, so a recovery that was killed can be run again at once. Each run holds it
+/// by an object of its own, so that it lasts until the last has ended.
 pub struct Lock<'a> {
     store: &'a dyn PackStore,
     name: String,
+    held: String,
 }
 
 impl<'a> Lock<'a> {
-    pub async fn of(groups: &Groups, store: &'a dyn PackStore) -> Result<Self, Refusal> {
-        Ok(Self { store, name: format!("{FOLDER}/{:016x}", groups.identity().await?) })
+    pub async fn of(groups: &Groups, store: &'a dyn PackStore, run: u64) -> Result<Self, Refusal> {
+        let name = format!("{FOLDER}/{:016x}", groups.identity().await?);
+        Ok(Self { store, held: format!("{name}.{run:x}{HELD}"), name })
     }
 
     /// Takes or renews it.
     pub async fn take(&self) -> Result<(), Refusal> {
-        let held = format!("{}{HELD}", self.name);
         self.store.put(&self.name, Bytes::new()).await.map_err(later)?;
         let mut objects = self.store.list(FOLDER).await.map_err(later)?;
         let own = objects.iter().find(|it| it.name == self.name);
@@ -43,10 +45,10 @@ impl<'a> Lock<'a> {
         for object in objects.iter().filter(|it| it.stored > now + LOCK_TERM) {
             self.store.put(&object.name, Bytes::new()).await.map_err(later)?;
         }
-        let is_held = objects.iter().any(|it| it.name == held);
+        let is_held = objects.iter().any(|it| it.name.starts_with(&self.name) && it.name.ends_with(HELD));
         objects.retain(|it| !it.name.starts_with(&self.name));
         if is_held || objects.is_empty() {
-            self.store.put(&held, Bytes::new()).await.map_err(later)
+            self.store.put(&self.held, Bytes::new()).await.map_err(later)
         } else if objects.iter().any(|it| it.name < self.name || it.name.ends_with(HELD)) {
             self.release().await?;
             Err(Refusal::Invalid(format!(
@@ -61,6 +63,6 @@ impl<'a> Lock<'a> {
 
     pub async fn release(&self) -> Result<(), Refusal> {
         self.store.delete(&self.name).await.map_err(later)?;
-        self.store.delete(&format!("{}{HELD}", self.name)).await.map_err(later)
+        self.store.delete(&self.held).await.map_err(later)
     }
 }

@@ -7,6 +7,7 @@ mod calls;
 mod lock;
 mod packs;
 mod suspensions;
+mod untold;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -14,9 +15,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, Locator, Version, words};
-use pagefold_history::{Archive, Checkpoint, Folder, Presence};
+use pagefold_history::{Archive, Checkpoint, DatabaseLabel, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
-use pagefold_protocol::recovery::{Answer, Condition, Request, State};
+use pagefold_protocol::recovery::{Answer, Condition, Request, State, Untold};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal, version_4};
 
 pub use self::backups::Backups;
@@ -129,13 +130,15 @@ impl Node {
                     agreed: trusted_clock.agreed(),
                 });
             }
-            Request::Lock => {
-                if let Some(marked) = self.marked.get() {
-                    marked.confirm_move().await;
-                }
-                Lock::of(&self.groups, store).await?.take().await?
+            Request::Lock => self.lock_for_recovery(0).await?,
+            Request::LockFor(run) => self.lock_for_recovery(run).await?,
+            Request::Unlock => Lock::of(&self.groups, store, 0).await?.release().await?,
+            Request::UnlockFor(run) => Lock::of(&self.groups, store, run).await?.release().await?,
+            Request::KeepName(lost) => self.keep_name(lost).await?,
+            Request::SetUntold(new) => untold::set(&self.groups.first(), &new).await?,
+            Request::ListUntold { after } => {
+                return untold::list(&self.groups.first(), after).await.map(Answer::Untold);
             }
-            Request::Unlock => Lock::of(&self.groups, store).await?.release().await?,
             Request::ReplaceLostStore => self.replace_lost_store(None).await?,
             Request::ReplaceStoreIfCovered(heads) => {
                 self.replace_lost_store(Some(&heads.into_iter().collect())).await?
@@ -146,7 +149,8 @@ impl Node {
             Request::Mend { name, part, is_last, content } => {
                 let home = name.strip_prefix("guests/").unwrap_or(&name).split('/').next();
                 let home = home.and_then(|home| home.parse::<DatabaseId>().ok());
-                home.ok_or(Refusal::Invalid("that is not the name of a pack".into()))?;
+                let home = home.ok_or(Refusal::Invalid("that is not the name of a pack".into()))?;
+                self.restore_tombstone(home).await?;
                 if let Some(pack) = packs::assemble(store, &name, (part, is_last), content).await? {
                     let mended = self.mend(grant, &name, pack).await;
                     packs::delete_parts(store, &name, part).await.and(mended)?;
@@ -154,6 +158,27 @@ impl Node {
             }
         }
         Ok(Answer::Done)
+    }
+
+    async fn lock_for_recovery(&self, run: u64) -> Result<(), Refusal> {
+        if let Some(marked) = self.marked.get() {
+            marked.confirm_move().await;
+        }
+        Lock::of(&self.groups, self.archive.pack_store(), run).await?.take().await
+    }
+
+    /// Gives a free name to a lost id, as seeding does. Once the id has a successor that is too late, since the database
+    /// may have come back and been dropped.
+    async fn keep_name(&self, lost: Listing) -> Result<(), Refusal> {
+        self.admit_recovery(lost.id).await?;
+        let (first, lost) = (self.groups.first(), Listing { group: self.groups.number_of(lost.id), ..lost });
+        let name = crate::catalog::key(&first, lost.name.as_str());
+        if name.get().await?.is_none()
+            && examine(&self.groups, &self.archive, lost.id).await? == Condition::Lost
+        {
+            name.create_with(&lost, [successor(&first, lost.id).change(None, None)]).await?;
+        }
+        Ok(())
     }
 
     /// Some of the databases that the groups have, and where to go on if there may be more.
@@ -378,6 +403,20 @@ impl Node {
         Ok(())
     }
 
+    /// For a deleted database whose forks have packs in its folder. Without it they would pass for those of a lost one.
+    async fn restore_tombstone(&self, id: DatabaseId) -> Result<(), Refusal> {
+        if self.groups.known(id).is_none()
+            || self.archive.presence(id).await.map_err(refusal::of)? != Presence::Destroyed
+            || self.archive.last_checkpoint(id).await.map_err(refusal::of)?.is_some()
+        {
+            return Ok(());
+        }
+        let label = OwnershipRecord::of(&self.groups, id).await?.map(|it| it.label());
+        let label =
+            label.unwrap_or(DatabaseLabel { name: format!("deleted-{id}"), created: Default::default() });
+        self.archive.destroy(id, Some(label)).await.map_err(refusal::of)
+    }
+
     async fn mend(&self, grant: &Grant, name: &str, content: Bytes) -> Result<(), Refusal> {
         let store = self.archive.pack_store();
         let folders = Folder::read_all(store).await.map_err(refusal::of)?;
@@ -424,6 +463,8 @@ impl Node {
                 let unless_named = Some(named.change(None, None));
                 if !self.take_name(&listing, &unless_named).await? {
                     listing.name = spare_name(&listing);
+                    let problem = Untold::renamed(ownership.listing.name.as_str(), &listing.name);
+                    untold::add(&first, database, problem).await?;
                     self.take_name(&listing, &unless_named)
                         .await?
                         .then_some(())
