@@ -26,7 +26,8 @@ pub const FOREIGN: &str = "its folder has the data of another member, or of anot
 
 pub const DISPLACED: &str = "its disk is kept as it is, since its group was founded anew without it, as happens if \
     disks are mounted late; if the new group has no data, stop its three machines, mount their disks, delete the file \
-    NODE.founded beside each, and start them; see \"Disks of different groups\" in docs/repairs.md";
+    NODE.founded beside each, and start them; to keep the new group, empty this folder; see \
+    \"Disks of different groups\" in docs/repairs.md";
 
 /// How far a log reaches. The greatest in a group holds all that was ever committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

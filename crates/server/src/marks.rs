@@ -570,8 +570,8 @@ impl Finding {
             )),
             Self::MayBeTaken => Err(unavailable(
                 "this server's --data or etcd is in a new place, so it may be a copy whose original still needs these packs. \
-                 If the original will never run again, run `pagefold recover`. Otherwise restart this one with --packs at a \
-                 copy of the pack store",
+                 If the original will never run again, or these packs are a copy too, run `pagefold recover`. Otherwise \
+                 restart this one with --packs at a copy of the pack store",
             )),
         }
     }

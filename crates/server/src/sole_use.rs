@@ -201,8 +201,23 @@ impl SoleUse {
         let is_at_home = self.verdicts.lock().get(&self.home) == Some(&Permission::Granted);
         Ok(!is_at_home
             && !packs.has_moved().await?
-            && commits.has_moved().await?
+            && (commits.has_moved().await? || self.has_left_unnamed_folder(group, &commits).await?)
             && !self.is_move_confirmed.load(SeqCst))
+    }
+
+    /// Protocol version 5 noted no names of a lone server's folder, but only its boot, device and inode.
+    async fn has_left_unnamed_folder(
+        &self,
+        group: &Group,
+        commits: &Whereabouts<'_>,
+    ) -> Result<bool, Refusal> {
+        let Some(own) = &self.places.folder_id else { return Ok(false) };
+        let is_another = |last: String| match last.split(' ').next() == own.split(' ').next() {
+            true => last != *own,
+            // A reboot may number the devices anew.
+            false => last.rsplit(' ').next() != own.rsplit(' ').next(),
+        };
+        Ok(commits.is_unrecorded().await? && folder_key(group).get().await?.is_some_and(is_another))
     }
 
     /// The same, unless a server with another commit store may be using the mark.

@@ -18,7 +18,7 @@ pub struct Places {
     pub folder_id: Option<String>,
     /// Names of that folder. They may all change at once only if an operator moves or copies it.
     pub folder: Vec<String>,
-    /// A name for each pack store, with no secret in it.
+    /// Names for each pack store, with no secret in them.
     pub packs: Vec<String>,
     /// Whether the folder has the packs inside after all, so that they have gone wherever it has.
     pub holds_packs: bool,
@@ -54,6 +54,11 @@ impl<'a> Whereabouts<'a> {
             }
         }
         Ok(false)
+    }
+
+    pub async fn is_unrecorded(&self) -> Result<bool, Refusal> {
+        let [names, _] = self.records().await?;
+        Ok(names.noted().await?.is_empty())
     }
 
     pub async fn note(&self) -> Result<(), Refusal> {

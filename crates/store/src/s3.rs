@@ -20,6 +20,8 @@ pub use self::transport::Expiry;
 /// The keys in a location's query that are not `object_store`'s.
 const AUTHORITY: &str = "authority";
 pub const RADOS: &str = "rados";
+/// With the value `none`, no setting comes from the environment.
+const ENVIRONMENT: &str = "environment";
 
 /// The value of one of those.
 pub fn own_setting(url: &Url, name: &str) -> Option<String> {
@@ -57,7 +59,9 @@ pub fn open(url: &Url, expiry: Expiry) -> Result<Vec<Box<dyn ObjectStore>>, Box<
     let mut endpoints = [Key::S3Endpoint, Key::Endpoint].iter().find_map(|key| builder.get_config_value(key));
     // Object Lock wants one on each put. This one is computed anyway, for the signature.
     let mut checksum = builder.get_config_value(&Key::Checksum).unwrap_or("sha256".into());
-    for (key, value) in url.query_pairs().filter(|(key, _)| key != AUTHORITY && key != RADOS) {
+    for (key, value) in
+        url.query_pairs().filter(|(key, _)| ![AUTHORITY, RADOS, ENVIRONMENT].contains(&&**key))
+    {
         match key.parse()? {
             Key::Endpoint | Key::S3Endpoint => endpoints = Some(value.into()),
             Key::Checksum => checksum = value.into(),
@@ -91,7 +95,9 @@ pub fn open(url: &Url, expiry: Expiry) -> Result<Vec<Box<dyn ObjectStore>>, Box<
 
 /// Those of the environment's settings that apply to a location. What goes with other keys must not be mixed in.
 fn inherited(url: &Url, mut settings: Vec<(Key, String)>) -> Result<Vec<(Key, String)>, &'static str> {
-    if !url.query_pairs().any(|(key, _)| matches!(key.parse(), Ok(Key::AccessKeyId))) {
+    if own_setting(url, ENVIRONMENT).is_some_and(|it| it == "none") {
+        return Ok(Vec::new());
+    } else if !url.query_pairs().any(|(key, _)| matches!(key.parse(), Ok(Key::AccessKeyId))) {
         return Ok(settings);
     }
     let is_set = |key| settings.iter().any(|(it, _)| *it == key);

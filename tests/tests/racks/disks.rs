@@ -228,6 +228,15 @@ fn both_groups_go_on_without_a_machine_whose_disks_are_swapped() {
 
 #[test]
 fn disks_that_are_mounted_late_are_kept_from_a_group_that_nobody_has_used() {
+    mount_late(false);
+}
+
+#[test]
+fn disks_that_are_mounted_late_are_kept_from_a_group_that_has_a_database() {
+    mount_late(true);
+}
+
+fn mount_late(is_used: bool) {
     const KEY: &str = "db/1/fence";
     let Some(mut site) = start(3, &[0]) else { return };
     put(0, KEY);
@@ -239,6 +248,9 @@ fn disks_that_are_mounted_late_are_kept_from_a_group_that_nobody_has_used() {
     power_on(&mut site);
     let marks = VOTERS.map(|n| disk(&site, n, 0).with_extension("founded"));
     until(|| marks.iter().try_for_each(|mark| fs::metadata(mark).map(drop)));
+    if is_used {
+        put(0, "db/2/fence");
+    }
     // The first finds the new group at work, and the last finds only the old disks.
     for n in VOTERS {
         switch_off(&mut site, n);

@@ -338,3 +338,64 @@ fn so_does_a_copy_that_starts_while_its_home_is_down() {
 fn so_does_a_copy_that_starts_while_another_group_is_down() {
     a_copy_that_starts_without_a_group_is_a_stranger(1);
 }
+
+#[test]
+fn a_copy_that_finds_its_originals_packs_at_another_path_leaves_them_alone() {
+    let (folder, etcd) = (tempfile::tempdir().unwrap(), Etcd::start());
+    let [packs, elsewhere] = ["packs", "elsewhere"].map(|name| folder.path().join(name));
+    let (mut original, copied) = (with_shop(etcd.serve(&packs)), etcd.copy());
+    original.stop();
+    fs::rename(&packs, &elsewhere).unwrap();
+    let rehearsal = copied.serve(&elsewhere);
+    assert!(!deletes_packs(&rehearsal, &elsewhere));
+    eventually("status told of it", || attempt(&rehearsal, &["status"]).1.contains("is in a new place"));
+}
+
+#[test]
+fn an_original_serves_nothing_that_a_copy_in_its_very_place_has_folded_or_deleted() {
+    let (packs, mut etcd) = (tempfile::tempdir().unwrap(), Etcd::start());
+    let mut pagefold = with_shop(etcd.serve(packs.path()));
+    pagefold.open("wiki").run("CREATE TABLE t AS SELECT 1");
+    pagefold.command(&["gc", "wiki"]);
+    pagefold.stop();
+    let original = etcd.snapshot();
+    pagefold.start();
+    pagefold.command(&["drop", "shop", "--forever", "--yes"]);
+    pagefold.open("wiki").run("INSERT INTO t VALUES (2)");
+    pagefold.command(&["gc", "wiki"]);
+    pagefold.stop();
+    etcd.put_back(original);
+    pagefold.start();
+    for name in ["shop", "wiki"] {
+        assert!(try_shell(&pagefold, name, "CREATE TABLE late(a)").is_err(), "{name}");
+        let (is_done, said) = attempt(&pagefold, &["info", name]);
+        assert!(!is_done && said.contains("pagefold recover"), "{said}");
+    }
+}
+
+#[test]
+fn a_proxy_that_keeps_its_connections_hides_no_restart_of_etcd() {
+    let (mut etcd, ports, folder) = (Etcd::start(), Ports::claim(), tempfile::tempdir().unwrap());
+    let (address, mut proxy) = (format!("127.0.0.1:{}", ports.first), Command::new("etcd"));
+    proxy.args([
+        "grpc-proxy",
+        "start",
+        "--listen-addr",
+        &address,
+        "--endpoints",
+        &etcd.url["http://".len()..],
+    ]);
+    let url = format!("http://{address}");
+    proxy.args(["--advertise-client-url", &url, "--data-dir", text(folder.path())]);
+    let proxy = Etcd { child: proxy.stderr(Stdio::null()).spawn().unwrap(), url, folder, ports };
+    let (runtime, vigil) =
+        (tokio::runtime::Runtime::new().unwrap(), pagefold_store::etcd::Vigil::new(proxy.url.clone()));
+    let breaks = || {
+        eventually("it answered", || runtime.block_on(vigil.breaks()).is_ok());
+        runtime.block_on(vigil.breaks()).unwrap()
+    };
+    let before = breaks();
+    assert_eq!(breaks(), before);
+    etcd.put_back(etcd.snapshot());
+    assert!(breaks() > before);
+}

@@ -208,3 +208,15 @@ fn an_outage_counts_only_once_against_the_timeout_of_a_writer_in_line() {
     waiter.join().unwrap();
     assert_eq!(holder.number("SELECT count(*) FROM t"), 1);
 }
+
+#[test]
+fn two_urls_of_one_member_are_one_replica() {
+    let (etcd, runtime) = (small_etcd(), Runtime::new().unwrap());
+    let alias = Tunnel::slowly_to(etcd._own.1.first, Duration::from_micros(100));
+    let client = Etcd::new(&format!("{},http://{}", etcd.url, alias.address)).unwrap();
+    eventually("both answer", || {
+        let answers = client.scan_replicas("a".into().."b".into(), 1, false);
+        let answers: Result<Vec<_>, _> = runtime.block_on(futures::TryStreamExt::try_collect(answers));
+        answers.map(|all| assert_eq!(all.len(), 1)).is_ok()
+    });
+}

@@ -166,6 +166,11 @@ fn name_of_pack_store(location: &str) -> std::io::Result<String> {
     Ok(folder.display().to_string())
 }
 
+fn inode_and_birth(folder: &std::fs::Metadata) -> String {
+    let birth = folder.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    format!("{} {}", folder.ino(), birth.as_nanos())
+}
+
 fn examiner(surroundings: Surroundings, name: String, warning: Option<String>) -> Examiner {
     let examine = move |with_stores| {
         let findings = surroundings.clone().examine(name.clone(), with_stores);
@@ -217,20 +222,28 @@ impl Args {
         let are_inside = self.packs.is_none() && packs.is_ok_and(|it| it.is_dir() && it.dev() == data.dev());
         let locations = self.surroundings().packs.unwrap_or_default();
         let packs = locations.lines().map(name_of_pack_store).collect::<Result<Vec<_>, _>>()?;
+        // A folder has the same inode wherever it is mounted.
+        let inodes =
+            locations.lines().filter_map(|it| Some(inode_and_birth(&Path::new(it).metadata().ok()?)));
+        let names = Vec::from_iter(packs.iter().cloned().chain(inodes));
         if are_inside || !self.etcd.is_empty() {
-            return Ok(Places { packs, ..Places::default() });
+            return Ok(Places { packs: names, ..Places::default() });
         }
         // A disk's snapshot has the same inodes, so it takes the device and the boot as well.
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let folder_id = Some(format!("{} {} {}", boot.trim(), data.dev(), data.ino()));
         // A container's host name changes by itself, and a folder that is put back in its place has a new inode.
         let (path, host) = (self.data.canonicalize()?, std::fs::read_to_string("/proc/sys/kernel/hostname")?);
-        let birth = data.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-        let folder = [host.trim(), &format!("{} {}", data.ino(), birth.as_nanos())];
+        let folder = [host.trim(), &inode_and_birth(&data)];
         let folder = folder.map(|it| format!("{it} {}", path.display())).into();
         let is_inside =
             |it: &Path| it.starts_with(&path) && it.metadata().is_ok_and(|it| it.dev() == data.dev());
-        Ok(Places { folder_id, folder, holds_packs: packs.iter().map(Path::new).all(is_inside), packs })
+        Ok(Places {
+            folder_id,
+            folder,
+            holds_packs: packs.iter().map(Path::new).all(is_inside),
+            packs: names,
+        })
     }
 
     fn config(self) -> anyhow::Result<Config> {

@@ -73,6 +73,7 @@ fn url_through(plan: &Plan, here: usize, gateways: &[&NodePlan]) -> String {
     let mut query = form_urlencoded::Serializer::new(String::new());
     query.append_pair("endpoint", &gateways.iter().map(endpoint).collect::<Vec<_>>().join(","));
     query.append_pair("access_key_id", USER).append_pair("secret_access_key", &secret_key(plan));
+    query.append_pair("environment", "none");
     // The only way to keep clear of a proxy that the environment names is to name one, and exclude us.
     query.append_pair("proxy_url", "http://unused");
     query.append_pair("proxy_excludes", &hosts.collect::<Vec<_>>().join(","));

@@ -11,7 +11,6 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
-use pagefold_store::{CommitStore, Etcd};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use uuid::Uuid;
@@ -42,6 +41,17 @@ fn refounded_mark(node: &Node) -> PathBuf {
     node.folder().with_extension("refounded")
 }
 
+/// What protocol version 5 noted in place of the group, if `pagefold recover` had founded that.
+fn generation_note(node: &Node) -> PathBuf {
+    node.folder().with_extension("generation")
+}
+
+/// A number that is not the disk's group's, if that note is for another generation than the disk's.
+fn other_than(node: &Node, disk: u64) -> Option<u64> {
+    let noted = std::fs::read_to_string(generation_note(node)).ok().filter(|it| !it.is_empty())?;
+    (stamp(node) != Some(noted)).then_some(!disk)
+}
+
 fn full_name(node: &Node) -> String {
     format!("{} {} {}", node.plan.id, node.me.name, node.plan.address(&node.me))
 }
@@ -56,7 +66,7 @@ fn own_since(node: &Node, group: u64) -> Option<SystemTime> {
 pub fn lineage(node: &Node, disk: Option<u64>) -> Lineage {
     Lineage {
         disk,
-        machine: node.last_group(),
+        machine: node.last_group().or_else(|| other_than(node, disk?)),
         since: disk.and_then(|group| own_since(node, group)),
         refounded: refounded_mark(node).exists(),
     }
@@ -69,8 +79,7 @@ pub fn note_group(node: &Node, group: u64) -> Result<()> {
         files::write_checked(&label_file(node), &serde_json::to_string(&label)?)?;
     }
     node.mark_founded(Some(group))?;
-    // What protocol version 5 noted in place of the group.
-    files::remove(&node.folder().with_extension("generation"))
+    files::remove(&generation_note(node))
 }
 
 /// Whether a stray disk is the member's own, from before the group that now `runs` was founded. Fails if that group
@@ -83,21 +92,15 @@ pub async fn is_superseded(node: &Node, disk: u64, runs: u64) -> Result<bool> {
     let is_earlier =
         if mine.machine == Some(runs) { mine.is_displaced() } else { current().any(|it| mine.precedes(&it)) };
     let was_asked_for = current().chain([mine]).any(|it| it.machine == Some(runs) && it.refounded);
-    if is_earlier && !was_asked_for && !group_has_had_database(node).await? {
+    if is_earlier && !was_asked_for {
         let folder = node.folder();
         ensure!(!spawn_blocking(move || names_database(&folder)).await?.unwrap_or(true), DISPLACED);
     }
     Ok(is_earlier)
 }
 
-/// A database's key `db/ID/fence` stays even when it is dropped.
-async fn group_has_had_database(node: &Node) -> Result<bool> {
-    let others = node.plan.client_urls(node.plan.peers(&node.me));
-    let others = Etcd::with_credentials(&others, &node.plan.credentials(node.machine()))?;
-    Ok(!others.scan_keys("db/".into().."db0".into(), 1).await?.is_empty())
-}
-
-/// Whether the end of such a key is anywhere in a member's store or log, however damaged their structure is.
+/// Whether the end of a key `db/ID/fence` is anywhere in a member's store or log, however damaged their structure is. Each
+/// database has one, which stays even when it is dropped.
 fn names_database(folder: &Path) -> io::Result<bool> {
     let logs = std::fs::read_dir(folder.join("member/wal"))?.map(|entry| entry.map(|it| it.path()));
     for path in logs.chain([Ok(folder.join("member/snap/db"))]) {
@@ -123,6 +126,7 @@ pub async fn choose(node: &Node) -> Result<String> {
     let parts: BTreeSet<_> = group.iter().map(|it| it.seed.as_str()).collect();
     let generation =
         begun.filter_map(|it| it.generation.clone()).min().unwrap_or_else(|| parts.into_iter().collect());
+    files::remove(&generation_note(node))?;
     files::replace(&stamp_file(node), generation.as_bytes())?;
     Ok(generation)
 }

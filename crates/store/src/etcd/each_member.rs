@@ -14,7 +14,7 @@ use super::wire::{MemberListRequest, RangeRequest};
 use super::{Etcd, entries};
 use crate::commit::{Entries, StoreError};
 
-/// The answer of each listed member. If that leaves only one, members that have joined since the list was made follow.
+/// One answer from each listed member, however many URLs lead to it. If that leaves only one, a member that is not listed follows.
 pub fn scan(
     etcd: &Etcd,
     request: RangeRequest,
@@ -28,8 +28,8 @@ pub fn scan(
             let found = listed[number].call_within(limit, &request).await?;
             kinship.settle(listed).await?;
             kinship.check(number, &listed[number], found.header.as_ref()).map_err(StoreError::Refused)?;
-            heard.lock().extend(found.header.map(|it| it.member_id));
-            Ok(entries(found.kvs))
+            let is_new = heard.lock().insert(found.header.map_or(0, |it| it.member_id));
+            Ok(is_new.then(|| entries(found.kvs)))
         }
     };
     let answers: FuturesUnordered<_> = (0..listed.len()).map(ask).collect();
@@ -52,5 +52,6 @@ pub fn scan(
         }
         None
     };
+    let answers = answers.filter_map(|answer: Result<_, StoreError>| ready(answer.transpose()));
     answers.chain(stream::once(second_opinion).filter_map(ready)).boxed()
 }

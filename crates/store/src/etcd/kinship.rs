@@ -79,7 +79,15 @@ impl Kinship {
                 self.known.lock().ours.get_or_insert(*group);
                 return Ok(());
             }
-            _ => format!("etcd has no leader that can be reached; most of its members must be up{trouble}"),
+            Some(_) => format!(
+                "etcd answers at only {} of its {} URLs, which may lead to another cluster's by now; most of its members \
+                 must be up, and those that are retired must be taken off the list{trouble}",
+                groups.len(),
+                members.len()
+            ),
+            None => {
+                format!("etcd has no leader that can be reached; most of its members must be up{trouble}")
+            }
         };
         Err(Failure::NotSent(why))
     }

@@ -1,6 +1,7 @@
 //! Telling that a group has run without a break, and so can't have been put back from a copy.
 //!
-//! Nothing that etcd stores can show that, since a copy has the same. A connection that still answers does.
+//! Nothing that etcd stores can show that, since a copy has the same. A connection that still answers does. One to a proxy
+//! may outlast the members, so there the group must have had no election either.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::channel::Channel;
 use super::tls::Credentials;
-use super::wire::StatusRequest;
+use super::wire::{MemberListRequest, StatusRequest};
 use crate::StoreError;
 
 const TO_CONNECT: Duration = Duration::from_millis(1500);
@@ -30,29 +31,51 @@ pub struct Vigil {
 struct Watch {
     breaks: u64,
     /// Each was made while an earlier one still stood, back to the last break.
-    connections: Vec<Option<Arc<Channel>>>,
+    connections: Vec<Option<Connection>>,
 }
 
-/// Whether a member names a leader over the first connection that was made to it. One that has none may have been left
+#[derive(Clone)]
+struct Connection {
+    channel: Arc<Channel>,
+    /// The term in which it was made, unless its address is a member's own.
+    term: Option<u64>,
+}
+
+impl Connection {
+    async fn make(channel: Arc<Channel>) -> Option<Self> {
+        let term = leaders_term(&channel, TO_CONNECT).await?;
+        let members = timeout(TO_CONNECT, channel.call(&MemberListRequest {})).await.ok()?.ok()?.members;
+        // etcd's own proxy lists itself as a member, with no id.
+        let mut urls = members.iter().filter(|it| it.id != 0).flat_map(|it| &it.client_urls);
+        let is_direct = urls.any(|url| url.split_once("://").is_some_and(|(_, it)| it == channel.address));
+        Some(Self { channel, term: (!is_direct).then_some(term) })
+    }
+
+    async fn stands(&self, limit: Duration) -> bool {
+        leaders_term(&self.channel, limit).await.is_some_and(|now| self.term.is_none_or(|term| term == now))
+    }
+}
+
+/// The term, if a member names a leader over the first connection that was made to it. One that has none may have been left
 /// behind when the others were put back.
-async fn stands(channel: &Channel, limit: Duration) -> bool {
-    let has_leader = async {
+async fn leaders_term(channel: &Channel, limit: Duration) -> Option<u64> {
+    let term = async {
         while let Ok(status) = channel.call(&StatusRequest {}).await
             && channel.connections_made() == 1
         {
             if status.leader != 0 {
-                return true;
+                return Some(status.raft_term);
             }
             sleep(ASK_EVERY).await;
         }
-        false
+        None
     };
-    timeout(limit, has_leader).await == Ok(true)
+    timeout(limit, term).await.ok()?
 }
 
 impl Watch {
     async fn is_unbroken(&self) -> bool {
-        let calls = self.connections.iter().flatten().map(|channel| stands(channel, TO_ANSWER));
+        let calls = self.connections.iter().flatten().map(|it| it.stands(TO_ANSWER));
         FuturesUnordered::from_iter(calls).any(ready).await
     }
 }
@@ -74,11 +97,11 @@ impl Vigil {
         let old = self.watch.lock().clone();
         let renew = async |(place, new): (usize, Arc<Channel>)| {
             if let Some(Some(kept)) = old.connections.get(place)
-                && stands(kept, TO_CONNECT).await
+                && kept.stands(TO_CONNECT).await
             {
                 return None;
             }
-            stands(&new, TO_CONNECT).await.then_some(new)
+            Connection::make(new).await
         };
         let members = Channel::for_group(&self.urls, &Credentials::from_env())?;
         let renewed = join_all(members.into_iter().enumerate().map(renew)).await;
