@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use futures::future::{join_all, select_all};
+use pagefold_store::vital;
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::sync::{oneshot, watch};
@@ -66,7 +67,7 @@ impl Runner {
             self.nodes.send_modify(|nodes| nodes.push(node.clone()));
             let stage = if me.role == Role::Server { &mut self.servers } else { &mut self.stores };
             let mut stop = stage.stop.subscribe();
-            stage.tasks.spawn(async move { node.run(async { drop(stop.changed().await) }).await });
+            stage.tasks.spawn(vital(async move { node.run(async { drop(stop.changed().await) }).await }));
         }
     }
 
@@ -121,13 +122,19 @@ impl Supervisor {
         };
         runner.start_missing();
         let mut chores = JoinSet::new();
-        chores.spawn(report::answer_all(listener, plan.clone(), nodes.clone(), links.clone(), home.clone()));
-        chores.spawn(links.keep_probing());
-        chores.spawn(plan.keep_asking());
-        chores.spawn(keep_logging_waits(nodes.clone()));
-        chores.spawn(keep_list(data.clone(), nodes.clone()));
+        chores.spawn(vital(report::answer_all(
+            listener,
+            plan.clone(),
+            nodes.clone(),
+            links.clone(),
+            home.clone(),
+        )));
+        chores.spawn(vital(links.keep_probing()));
+        chores.spawn(vital(plan.keep_asking()));
+        chores.spawn(vital(keep_logging_waits(nodes.clone())));
+        chores.spawn(vital(keep_list(data.clone(), nodes.clone())));
         let (stop, stopped) = oneshot::channel();
-        Ok(Self { nodes, stop, runner: JoinSet::from_iter([runner.run(stopped)]), chores, home, data })
+        Ok(Self { nodes, stop, runner: JoinSet::from_iter([vital(runner.run(stopped))]), chores, home, data })
     }
 
     /// Waits until the nodes are up and have caught up.

@@ -4,10 +4,12 @@
 //! and merges small layers; the other merges large ones and collects. Both look only at memory until there
 //! is work, so an idle database costs no requests. A third loop computes the digests of new commits.
 
-use std::sync::atomic::AtomicBool;
+use std::panic::AssertUnwindSafe;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use pagefold_format::{Epoch, Version};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -63,6 +65,7 @@ pub(crate) struct Maintenance {
     over_limit: Mutex<Option<(u64, Instant)>>,
     /// Whether new layers are announced to a follower.
     pub is_followed: AtomicBool,
+    has_panicked: Arc<AtomicBool>,
     fold_now: Arc<Notify>,
     tidy_now: Arc<Notify>,
     prove_now: Arc<Notify>,
@@ -80,6 +83,7 @@ impl Maintenance {
             left_open: Default::default(),
             over_limit: Default::default(),
             is_followed: Default::default(),
+            has_panicked: Default::default(),
             fold_now: Default::default(),
             tidy_now: Default::default(),
             prove_now: Default::default(),
@@ -164,6 +168,24 @@ impl History {
         Ok(())
     }
 
+    /// Whether work on it has panicked. What it has in memory may then be half changed, so its owner must start anew.
+    pub fn has_panicked(&self) -> bool {
+        self.maintenance.has_panicked.load(SeqCst)
+    }
+
+    /// Says that work on it has panicked.
+    pub fn note_panic(&self) {
+        self.maintenance.has_panicked.store(true, SeqCst);
+    }
+
+    /// Does work on it, and gives `None` if that panics.
+    pub fn contain<F: Future>(&self, work: F) -> impl Future<Output = Option<F::Output>> + use<F> {
+        let has_panicked = self.maintenance.has_panicked.clone();
+        AssertUnwindSafe(work)
+            .catch_unwind()
+            .map(move |it| it.inspect_err(|_| has_panicked.store(true, SeqCst)).ok())
+    }
+
     pub(crate) fn start_maintenance(self: &Arc<Self>) {
         if self.unless_superseded().is_err() {
             return;
@@ -173,9 +195,9 @@ impl History {
             self.note_left_open();
         }
         let mut loops = self.maintenance.loops.lock();
-        loops.spawn(fold_loop(Pacer::new(self, &self.maintenance.fold_now)));
-        loops.spawn(tidy_loop(Pacer::new(self, &self.maintenance.tidy_now)));
-        loops.spawn(prove_loop(Pacer::new(self, &self.maintenance.prove_now)));
+        loops.spawn(self.contain(fold_loop(Pacer::new(self, &self.maintenance.fold_now))).map(drop));
+        loops.spawn(self.contain(tidy_loop(Pacer::new(self, &self.maintenance.tidy_now))).map(drop));
+        loops.spawn(self.contain(prove_loop(Pacer::new(self, &self.maintenance.prove_now))).map(drop));
     }
 
     async fn fold_and_merge(&self, may_inline: bool) -> Result<(), Error> {
@@ -352,7 +374,7 @@ impl Pacer {
 
     async fn next(&mut self) -> Option<Arc<History>> {
         _ = tokio::time::timeout(self.pause?, self.wake.notified()).await;
-        self.history.upgrade()
+        self.history.upgrade().filter(|history| !history.has_panicked())
     }
 
     /// Takes a round's outcome, which is the pause before the next.

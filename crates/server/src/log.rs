@@ -5,7 +5,6 @@
 //! fails, and is made again in its turn.
 
 use std::collections::VecDeque;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -75,7 +74,9 @@ impl Log {
         let (log, writer) = Self::new(store);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.expect("the log writer needs a few file descriptors");
-        let thread = std::thread::Builder::new().name("log".into()).spawn(move || runtime.block_on(writer));
+        let thread = std::thread::Builder::new()
+            .name("log".into())
+            .spawn(move || runtime.block_on(pagefold_store::vital(writer)));
         thread.expect("the log writer needs a thread");
         log
     }
@@ -211,7 +212,7 @@ fn gather(ready: &mut VecDeque<Arc<Owner>>) -> Vec<Batch> {
         && ops <= MAX_WRITE_OPS / 2
         && let Some(owner) = ready.pop_front()
     {
-        if let Some(batch) = contain(owner, Owner::next_batch) {
+        if let Some(batch) = owner.contain(|| owner.clone().next_batch()) {
             (bytes, ops) = (bytes + batch.write.bytes(), ops + batch.write.op_count());
             batches.push(batch);
         }
@@ -220,15 +221,7 @@ fn gather(ready: &mut VecDeque<Arc<Owner>>) -> Vec<Batch> {
 }
 
 fn settle(batch: Batch, fate: Fate) -> Vec<Acknowledgement> {
-    contain(batch.owner.clone(), |_| batch.settle(fate))
-}
-
-/// Does some of one owner's work. If that panics, it is the end of the owner, and not of everybody's log writer.
-fn contain<T: Default>(owner: Arc<Owner>, work: impl FnOnce(Arc<Owner>) -> T) -> T {
-    catch_unwind(AssertUnwindSafe(|| work(owner.clone()))).unwrap_or_else(|_| {
-        owner.stop();
-        T::default()
-    })
+    batch.owner.clone().contain(|| batch.settle(fate))
 }
 
 async fn send(store: &dyn CommitStore, batches: &[Batch]) -> Result<Vec<bool>, StoreError> {

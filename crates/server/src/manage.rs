@@ -187,7 +187,8 @@ impl Node {
             _ => (None, None),
         };
         let action = action_of(&request, &requester.grant, owner.history());
-        let work = Box::pin(self.carry_out(requester, owner, request, mandate));
+        let work = owner.history().contain(Box::pin(self.carry_out(requester, owner, request, mandate)));
+        let work = async { work.await.unwrap_or(Err(Refusal::Abandoned)) };
         let answer = match action {
             Some((verb, detail)) => self.actions.record(&requester.grant, name, verb, detail, work).await,
             None => work.await,

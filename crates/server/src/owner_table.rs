@@ -14,6 +14,7 @@ use crate::bulletin::Bulletin;
 use crate::demand::Tracker;
 use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::Owner;
+use crate::ownership::Panics;
 
 /// So many databases that have nothing to report are looked at all the same, since a starved server gives up its idle ones too.
 const DORMANT_KEPT: usize = 256;
@@ -36,6 +37,7 @@ struct Table {
     lively: BTreeMap<DatabaseId, Arc<OwnerEntry>>,
     /// The last version of each database that was owned before. The store must never be behind it.
     former: BTreeMap<DatabaseId, Version>,
+    panics: Panics,
 }
 
 /// An owner, and how much it is asked.
@@ -146,6 +148,16 @@ impl OwnerTable {
         table.former.get(&database).copied()
     }
 
+    /// Whether a database's owners have panicked so often that it is too soon for another.
+    pub fn keeps_panicking(&self, database: DatabaseId) -> bool {
+        self.table.lock().panics.must_rest(database)
+    }
+
+    /// For a takeover that has panicked.
+    pub fn note_panic(&self, database: DatabaseId) {
+        self.table.lock().panics.note(database);
+    }
+
     /// Fails once this server has begun to leave.
     pub fn accepting(&self) -> Result<(), Refusal> {
         if self.leaving.load(Relaxed) {
@@ -176,7 +188,7 @@ impl OwnerTable {
         let in_use: usize = asked.iter().sum();
         let (mut lively, mut over, mut dormant) = (Vec::new(), Vec::new(), 0..DORMANT_KEPT);
         for (entry, asked) in entries.iter().zip(asked) {
-            entry.owner.tick();
+            entry.owner.contain(|| entry.owner.tick());
             entry.share.set_has_neighbours(in_use > asked);
             if entry.is_over() {
                 over.push(entry.id());
@@ -199,6 +211,9 @@ impl Table {
         if let Some(entry) = self.owners.remove(&database) {
             entry.owner.stop();
             self.former.insert(database, entry.owner.history().head().version);
+            if entry.owner.history().has_panicked() {
+                self.panics.note(database);
+            }
         }
     }
 }

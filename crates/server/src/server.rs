@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use pagefold_history::Options;
 use pagefold_protocol::Refusal;
-use pagefold_store::PackStore;
+use pagefold_store::{PackStore, vital};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -85,7 +85,17 @@ pub enum StartError {
 pub struct Server {
     node: Arc<Node>,
     reactors: net::ReactorThreads,
-    tasks: JoinSet<()>,
+    tasks: Tasks,
+}
+
+/// The loops that all databases share. If one panics, the process ends.
+#[derive(Default)]
+struct Tasks(JoinSet<()>);
+
+impl Tasks {
+    fn spawn(&mut self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(vital(task));
+    }
 }
 
 impl Server {
@@ -133,7 +143,7 @@ impl Server {
             }
             sleep(Duration::from_millis(100)).await;
         }
-        let mut tasks = JoinSet::new();
+        let mut tasks = Tasks::default();
         if let Some(sole_use) = sole_use {
             tasks.spawn(sole_use.clone().keep_places_noted(node.groups.clone()));
             let (node, place) = (node.clone(), place.clone());
@@ -217,7 +227,7 @@ impl Server {
     /// Finishes the commits under way, gives up every database, and stops.
     pub async fn shutdown(mut self) {
         self.node.drain().await;
-        self.tasks.shutdown().await;
+        self.tasks.0.shutdown().await;
         // Their tasks use this runtime's timers, and would panic if it ended first.
         let _ = timeout(REACTORS_STOP_WITHIN, self.reactors.stopped()).await;
     }
@@ -248,9 +258,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_server_that_stops_waits_for_a_busy_reactor_but_not_for_ever() {
-        let folder = tempfile::tempdir().unwrap();
+    async fn start_in(folder: &tempfile::TempDir) -> Server {
         let commits = Embedded::open(&folder.path().join("commits")).unwrap();
         let config = Config {
             listen: ([127, 0, 0, 1], 0).into(),
@@ -267,7 +275,32 @@ mod tests {
             schedules_at_random: false,
             security: Security::default(),
         };
-        let server = Server::start(config).await.unwrap();
+        Server::start(config).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_panic_in_a_shared_loop_ends_the_process() {
+        const IS_CHILD: &str = "PAGEFOLD_TEST_PANICS";
+        let folder = tempfile::tempdir().unwrap();
+        if std::env::var_os(IS_CHILD).is_some() {
+            let server = start_in(&folder).await;
+            server.measure_with(|| panic!("a bug in housekeeping"));
+            return sleep(Duration::from_secs(30)).await;
+        }
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        child
+            .args(["a_panic_in_a_shared_loop", "--nocapture"])
+            .env(IS_CHILD, "")
+            .env("TMPDIR", folder.path());
+        let ended = child.output().unwrap();
+        assert!(String::from_utf8_lossy(&ended.stderr).contains("a bug in housekeeping"), "{ended:?}");
+        assert_eq!(ended.status.code(), Some(101), "it went on without its housekeeping");
+    }
+
+    #[tokio::test]
+    async fn a_server_that_stops_waits_for_a_busy_reactor_but_not_for_ever() {
+        let folder = tempfile::tempdir().unwrap();
+        let server = start_in(&folder).await;
         let _client = TcpStream::connect(server.address()).await.unwrap();
         while server.reactors.first().is_none() {
             sleep(Duration::from_millis(10)).await;

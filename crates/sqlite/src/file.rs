@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ffi::{CString, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
-use std::sync::Mutex;
+use std::sync::{Mutex, TryLockError};
 
 use pagefold_callbacks::{Event, Failure, HostView, Recovery, StatementView};
 
@@ -25,6 +25,8 @@ pub trait Contents {
     fn size(&mut self) -> Result<u64, Failure>;
     /// One of SQLite's calls is about to be answered.
     fn before_call(&mut self) {}
+    /// It will never be used again, and must keep nobody waiting.
+    fn after_panic(&mut self) {}
     /// Told of each failure that is passed on to SQLite.
     fn failed(&mut self, _: Failure) {}
     /// Pragmas to apply once the call is over, since they come back to the file.
@@ -46,6 +48,8 @@ struct Open<T> {
     last_started: LastStarted,
     /// A panic poisons it, so that nothing is ever committed from a state that may be broken.
     contents: Box<Mutex<T>>,
+    /// Whether a panic has cut short anything that was done for it, also while it was not locked.
+    has_panicked: Cell<bool>,
 }
 
 /// How much room SQLite must make for one of our files.
@@ -64,26 +68,27 @@ static DATABASE: ffi::IoMethods = ffi::IoMethods {
 
 /// Puts a database in `file`, which must have room for [`BYTES`].
 pub unsafe fn open_database(file: *mut ffi::File, api: Api, database: Database) {
-    let open = Open {
-        base: ffi::File { methods: &DATABASE },
-        api,
-        last_started: LastStarted::default(),
-        contents: Box::new(database.into()),
-    };
     // SAFETY: the caller's promise.
-    unsafe { file.cast::<Open<Database>>().write(open) }
+    unsafe { open(file, &DATABASE, api, database) }
 }
 
 /// Puts an empty journal in `file`, which must have room for [`BYTES`].
 pub unsafe fn open_journal(file: *mut ffi::File, api: Api) {
+    // SAFETY: the caller's promise.
+    unsafe { open(file, &JOURNAL, api, Journal::default()) }
+}
+
+/// `file` must have room for [`BYTES`], and the methods must be those of a `T`.
+pub unsafe fn open<T>(file: *mut ffi::File, methods: &'static ffi::IoMethods, api: Api, contents: T) {
     let open = Open {
-        base: ffi::File { methods: &JOURNAL },
+        base: ffi::File { methods },
         api,
         last_started: LastStarted::default(),
-        contents: Box::<Mutex<_>>::default(),
+        contents: Box::new(contents.into()),
+        has_panicked: false.into(),
     };
     // SAFETY: the caller's promise.
-    unsafe { file.cast::<Open<Journal>>().write(open) }
+    unsafe { file.cast::<Open<T>>().write(open) }
 }
 
 /// The database in `file`, if that is one of ours. The file must outlive `'a`.
@@ -133,22 +138,58 @@ unsafe fn enter<T: Contents>(
 ) -> c_int {
     // SAFETY: the caller's promise.
     let open = unsafe { &*file.cast::<Open<T>>() };
-    guard(on_panic, || {
+    if open.has_panicked.get() {
+        open.give_up();
+        return on_panic;
+    }
+    let mut has_returned = false;
+    let code = guard(on_panic, || {
+        let code = open.answer(call);
+        has_returned = true;
+        code
+    });
+    if !has_returned || open.contents.is_poisoned() {
+        open.give_up();
+    }
+    code
+}
+
+/// Has every later call on `file` fail, if it is a database of ours.
+pub unsafe fn note_panic(file: *mut ffi::File) {
+    // SAFETY: the caller passes an open file, and only `open_database` makes it a database of ours.
+    unsafe { as_database(file).inspect(|_| (*file.cast::<Open<Database>>()).give_up()) };
+}
+
+impl<T: Contents> Open<T> {
+    fn give_up(&self) {
+        self.has_panicked.set(true);
+        guard(ffi::OK, || {
+            self.api.log(ffi::IOERR, "this connection has met a bug in Pagefold; close it and open another");
+            match self.contents.try_lock() {
+                Ok(mut contents) => contents.after_panic(),
+                Err(TryLockError::Poisoned(contents)) => contents.into_inner().after_panic(),
+                Err(TryLockError::WouldBlock) => {}
+            }
+            ffi::OK
+        });
+    }
+
+    fn answer(&self, call: impl FnOnce(&mut T) -> Result<(), Failure>) -> c_int {
         // It is taken only if a busy handler or a log callback uses the connection that called it.
-        let Ok(mut contents) = open.contents.try_lock() else { return ffi::IOERR };
+        let Ok(mut contents) = self.contents.try_lock() else { return ffi::IOERR };
         let mut code = ffi::OK;
         contents.before_call();
         if let Err(failure) = call(&mut contents) {
             code = failure.code;
             if !failure.message.is_empty() {
-                open.api.log(code, &failure.message);
+                self.api.log(code, &failure.message);
                 contents.failed(failure);
             }
         }
         drop(contents);
-        apply_pragmas(&open.contents);
+        apply_pragmas(&self.contents);
         code
-    })
+    }
 }
 
 /// Tells the database in `file`, if that is one of ours, of a statement of its connection.
@@ -327,7 +368,7 @@ pub unsafe fn lower_case(text: *const c_char) -> Option<String> {
     unsafe { optional(text) }.map(|text| text.to_string_lossy().to_ascii_lowercase())
 }
 
-const fn methods<T: Contents>() -> ffi::IoMethods {
+pub const fn methods<T: Contents>() -> ffi::IoMethods {
     ffi::IoMethods {
         version: 1,
         close: close::<T>,
@@ -470,7 +511,11 @@ unsafe fn refusal_of_pragma(
 
 unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argument: *mut c_void) -> c_int {
     // A panic in a commit leaves its outcome unknown.
-    let on_panic = if operation == ffi::FCNTL_SYNC { ffi::IOERR_FSYNC } else { ffi::IOERR };
+    let on_panic = if matches!(operation, ffi::FCNTL_SYNC | ffi::FCNTL_COMMIT_PHASETWO) {
+        ffi::IOERR_FSYNC
+    } else {
+        ffi::IOERR
+    };
     // SAFETY: SQLite passes its open file, and for each operation the argument that sqlite3.h describes.
     unsafe {
         let api = (*file.cast::<Open<Database>>()).api;

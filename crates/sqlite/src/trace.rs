@@ -218,18 +218,17 @@ unsafe fn watch(api: Api, kind: c_uint, raw: *mut c_void, callback: impl FnOnce(
         let db = api.db_handle(raw);
         let databases = || host::files(api, db).filter_map(|file| file::as_database(file)?.try_lock().ok());
         if kind == ffi::TRACE_STMT {
-            for mut database in databases().filter(|it| it.dry_runs.follows_relayed) {
-                database.machine.tracker.count_as_heard(Statement::new(api, raw));
-            }
+            contain(api, db, || {
+                for mut database in databases().filter(|it| it.dry_runs.follows_relayed) {
+                    database.machine.tracker.count_as_heard(Statement::new(api, raw));
+                }
+            });
         }
         let state = || (host::hits_and_misses(api, db), Internals::of(api).has_hook(db));
         let before = state();
         callback();
         if state() != before {
-            guard(ffi::OK, || {
-                databases().for_each(|mut database| database.note_unwatched_use());
-                ffi::OK
-            });
+            contain(api, db, || databases().for_each(|mut database| database.note_unwatched_use()));
         }
     }
 }
@@ -283,16 +282,25 @@ unsafe extern "C" fn on_trace(
         };
         let (db, statement) = (api.db_handle(raw), Statement::new(api, raw));
         let memories = || host::files(api, db).filter_map(|it| file::last_started(it));
-        if matches!(event, Event::Start | Event::NestedStart) {
+        contain(api, db, || {
             memories().for_each(|it| it.before(api, event, statement));
-        }
-        guard(ffi::OK, || {
             host::files(api, db).for_each(|file| file::hear(file, event, statement));
-            ffi::OK
         });
         if event == Event::End {
-            memories().for_each(|it| it.after_end(raw));
+            contain(api, db, || memories().for_each(|it| it.after_end(raw)));
         }
         ffi::OK
+    }
+}
+
+/// Tells a connection's files of something. If that panics, they may have missed it, and so can't be used again.
+unsafe fn contain(api: Api, db: *mut ffi::Db, tell: impl FnOnce()) {
+    let code = guard(ffi::IOERR, || {
+        tell();
+        ffi::OK
+    });
+    if code != ffi::OK {
+        // SAFETY: the caller holds the connection's mutex.
+        unsafe { host::files(api, db).for_each(|file| file::note_panic(file)) }
     }
 }

@@ -24,6 +24,7 @@ mod private;
 mod rados;
 mod s3;
 pub mod space;
+mod vital;
 
 pub use cells::{ANNOUNCEMENTS, Cells};
 pub use checksummed::Checksummed;
@@ -37,3 +38,4 @@ pub use objects::Objects;
 pub use pack::{PackEntry, PackError, PackStore};
 pub use private::public_length;
 pub use rados::{DATA_POOL, exit_if_rados_runs};
+pub use vital::vital;

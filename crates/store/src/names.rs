@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -42,6 +43,10 @@ impl Name {
         look_up: impl FnOnce() -> io::Result<Vec<IpAddr>> + Send + 'static,
     ) -> Result<Vec<IpAddr>, String> {
         let name = self.clone();
+        let look_up = || {
+            catch_unwind(AssertUnwindSafe(look_up))
+                .unwrap_or_else(|_| Err(io::Error::other("the lookup met a bug")))
+        };
         self.0.send_modify(|known| {
             if !known.is_asking && known.answered.is_none_or(|at| at.elapsed() > FRESH_FOR) {
                 // A thread outlives a caller that gives up, and unlike a runtime's it holds up no exit.
@@ -134,5 +139,12 @@ mod tests {
             resolver.send(answer).unwrap();
             assert_eq!(name.0.subscribe().wait_for(|it| !it.is_asking).await.unwrap().addresses, *after);
         }
+    }
+
+    #[tokio::test]
+    async fn a_lookup_that_panics_fails() {
+        let name = Name::default();
+        let answer = tokio::time::timeout(Duration::from_secs(60), name.addresses(|| panic!("a bug"))).await;
+        assert_eq!(answer.expect("it waits for ever"), Err("the lookup met a bug".into()));
     }
 }

@@ -1,6 +1,7 @@
 //! The threads that the client starts in somebody else's process.
 
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread::{self, JoinHandle};
 
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
@@ -19,4 +20,17 @@ pub fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> io
     let thread = thread::Builder::new().name("pagefold".into()).spawn(work);
     own.thread_set_mask()?;
     thread
+}
+
+/// The same for a loop that nobody else would start again. After a panic it begins anew, so it must first sleep.
+pub fn spawn_loop(run: impl Fn() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    spawn(move || while catch_unwind(AssertUnwindSafe(&run)).is_err() {})
+}
+
+#[test]
+fn a_loop_outlasts_a_panic() {
+    use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+    static RUNS: AtomicU32 = AtomicU32::new(0);
+    spawn_loop(|| assert!(RUNS.fetch_add(1, SeqCst) > 0, "a bug")).unwrap().join().unwrap();
+    assert_eq!(RUNS.load(SeqCst), 2);
 }

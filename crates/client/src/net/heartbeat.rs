@@ -78,7 +78,7 @@ impl Heartbeat {
         let mut state = lock(&self.0);
         if !state.is_running {
             let this = self.clone();
-            background::spawn(|| this.run())?;
+            background::spawn_loop(move || this.run())?;
             state.is_running = true;
         }
         state.connections.insert(
@@ -167,7 +167,7 @@ impl Heartbeat {
         lock(&self.0).connections.remove(&handle);
     }
 
-    fn run(self) {
+    fn run(&self) {
         let (mut sending, mut idle_periods) = (HashMap::<String, JoinHandle<()>>::new(), 0);
         loop {
             thread::sleep(PERIOD);

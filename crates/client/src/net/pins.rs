@@ -66,7 +66,7 @@ impl OpenSnapshots {
         state.open.insert(connection, OpenSnapshot { route: route.clone(), snapshot, old, pin });
         if !state.running {
             let network = self.network.clone();
-            state.running = background::spawn(|| run(network)).is_ok();
+            state.running = background::spawn_loop(move || run(&network)).is_ok();
         }
     }
 
@@ -98,7 +98,7 @@ impl OpenSnapshots {
     }
 }
 
-fn run(network: Weak<Network>) {
+fn run(network: &Weak<Network>) {
     let mut renewing = HashMap::<DatabaseId, JoinHandle<()>>::new();
     loop {
         thread::sleep(RENEW_EVERY);

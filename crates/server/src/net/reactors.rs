@@ -120,7 +120,7 @@ impl Reactor {
             .build()?;
         let reactor =
             Self { runtime: runtime.handle().clone(), admission_queue, load: Arc::default(), _stop: stop };
-        reactor.run(async move || kept.keep().await);
+        reactor.run(async move || pagefold_store::vital(kept.keep()).await);
         std::thread::Builder::new().name("lane".into()).spawn(move || drop(runtime.block_on(stopped)))?;
         Ok(reactor)
     }

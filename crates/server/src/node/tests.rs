@@ -1,5 +1,6 @@
 //! A server without its sockets, on one thread. Nothing else runs until a test waits, so requests pile up at will.
 
+mod panics;
 mod placement;
 mod writes;
 
@@ -40,8 +41,10 @@ struct Stores {
 
 impl Stores {
     fn new() -> Arc<Self> {
-        let (is_hung, hung_folder, refuses_reads) = Default::default();
-        let packs = Packs { objects: Objects::memory(), is_hung, hung_folder, refuses_reads }.into();
+        let (is_hung, hung_folder, refuses_reads, panics_at_put_for) = Default::default();
+        let packs =
+            Packs { objects: Objects::memory(), is_hung, hung_folder, refuses_reads, panics_at_put_for }
+                .into();
         Arc::new(Self {
             commits: Arc::default(),
             packs,
@@ -59,6 +62,7 @@ struct Packs {
     /// How the folders begin whose listings never end.
     hung_folder: Mutex<Option<&'static str>>,
     refuses_reads: AtomicBool,
+    panics_at_put_for: Mutex<Option<DatabaseId>>,
 }
 
 impl Packs {
@@ -73,6 +77,8 @@ impl Packs {
 #[async_trait::async_trait]
 impl PackStore for Packs {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        let unlucky = self.panics_at_put_for.lock().take_if(|id| name.contains(&id.to_string()));
+        assert_eq!(unlucky, None, "a bug");
         self.once_up().await.put(name, content).await
     }
 

@@ -252,8 +252,15 @@ impl Acknowledgement {
     pub fn send(self) {
         let Self(owner, Receipt { snapshot, altered, read_no_stale_page, askers, .. }) = self;
         for (reply, seen) in askers {
-            let changes = owner.reader.changes(seen, snapshot.version);
-            reply.answer(Answer::Saved { snapshot, changes, altered: altered.clone(), read_no_stale_page });
+            owner.contain(|| {
+                let changes = owner.reader.changes(seen, snapshot.version);
+                reply.answer(Answer::Saved {
+                    snapshot,
+                    changes,
+                    altered: altered.clone(),
+                    read_no_stale_page,
+                });
+            });
         }
     }
 }

@@ -6,6 +6,7 @@
 mod activity;
 mod admission;
 mod commit;
+mod containment;
 mod decisions;
 mod delivery;
 mod dispatch;
@@ -38,16 +39,16 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pagefold_format::{CommitId, PageSet, Version};
-use pagefold_history::{History, SpinThenPark};
+use pagefold_history::History;
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::transaction::Snapshot;
 use pagefold_protocol::{DatabaseSettings, Ids, Refusal, Setting};
 use pagefold_sequencer::{Sequencer, Validator};
-use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
+use self::containment::{StateGuard, StateLock};
 use self::holders::Holders;
 use self::kept::KeptMemory;
 use self::lapses::Lapses;
@@ -96,7 +97,7 @@ pub struct Owner {
     upgrade: Upgrade,
     settings: SettingsCache,
     forces_rows: bool,
-    state: SpinThenPark<Mutex<State>>,
+    state: StateLock,
     /// What the sequencer last said to [`Owner::is_full`].
     is_full: AtomicBool,
     first_expiry: FirstExpiry,
@@ -194,7 +195,7 @@ impl Owner {
             // The last owner's writers arrive all at once. The first would take itself to be alone, and lose.
             sequencer.expect_other_writers(now());
         }
-        let state = SpinThenPark::new(Mutex::new(State {
+        let state = State {
             phase: Phase::Serving,
             is_closing: false,
             sequencer,
@@ -214,7 +215,8 @@ impl Owner {
             validation: ValidationReport::default(),
             uploads: HashMap::new(),
             unsaved_uploads: Default::default(),
-        }));
+        };
+        let state = StateLock::new(state, history.clone());
         let settings = SettingsCache::of(&history);
         if settings.is_loose_only_with_sequences() {
             tracing::warn!(
@@ -363,11 +365,11 @@ impl Owner {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.reader.is_serving()
+        self.reader.is_serving() && !self.history.has_panicked()
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.state.lock().phase == Phase::Stopped
+        self.state.lock().phase == Phase::Stopped || self.history.has_panicked()
     }
 
     /// Lets the writers under way finish, turns new requests away, and waits until all commits are settled. Those who
@@ -418,7 +420,7 @@ impl Owner {
     }
 
     /// The state, unless the owner has stopped taking requests.
-    fn serving(&self) -> Result<MutexGuard<'_, State>, Refusal> {
+    fn serving(&self) -> Result<StateGuard<'_>, Refusal> {
         Some(self.state.lock()).filter(|state| state.phase == Phase::Serving).ok_or(Refusal::NotOwner)
     }
 

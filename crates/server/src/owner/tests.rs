@@ -14,6 +14,13 @@ use crate::node::tests::start_with_database;
 use crate::reply::Peer;
 use crate::request::Step;
 
+impl Owner {
+    pub fn panic_under_the_lock(&self) {
+        let _held = self.state.lock();
+        panic!("a bug");
+    }
+}
+
 struct Inbox(mpsc::Sender<Vec<u8>>);
 
 impl Peer for Inbox {

@@ -12,8 +12,8 @@ use pagefold_protocol::rows::{Acquire, ValidationMode};
 use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, Answer, Lookup, Want, WriterHints};
 use pagefold_protocol::{At, DatabaseSettings, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Past, Position, Request, WriterId};
-use parking_lot::MutexGuard;
 
+use super::containment::StateGuard;
 use super::decisions::Decided;
 use super::delivery::deliver_all;
 use super::lock_recovery::in_grace;
@@ -227,7 +227,7 @@ impl Owner {
     /// The state, for a message that must not overtake the request that its caller has sent before it.
     ///
     /// A caller has one request at a time. If it has sent more, all but the last are abandoned.
-    pub(super) fn state_after_request_of(self: &Arc<Self>, caller: Caller) -> MutexGuard<'_, State> {
+    pub(super) fn state_after_request_of(self: &Arc<Self>, caller: Caller) -> StateGuard<'_> {
         let mut state = self.state.lock();
         let Some(submission) = self.submissions.remove(|(_, waiter)| waiter.caller == caller).pop() else {
             return state;
@@ -323,7 +323,7 @@ impl Owner {
     }
 
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
-    pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+    pub(super) fn proceed(self: &Arc<Self>, mut state: StateGuard<'_>) {
         let mut decided = Decided::new();
         decided.take_from(self, &mut state);
         self.unlock(state, &mut decided);
@@ -331,7 +331,7 @@ impl Owner {
     }
 
     /// Lets go of the lock, and wakes the tasks and the log writer if they have been left work.
-    fn unlock(self: &Arc<Self>, mut state: MutexGuard<'_, State>, decided: &mut Decided) {
+    fn unlock(self: &Arc<Self>, mut state: StateGuard<'_>, decided: &mut Decided) {
         let mut urgency = std::mem::take(&mut decided.urgency);
         if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
             tokio::spawn(self.clone().catch_up(state.throttle.clone()));

@@ -230,7 +230,7 @@ pub fn on_lease_thread(task: BoxFuture<'static, ()>) {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("lease").enable_all().build();
         runtime.expect("leases need a thread and a few file descriptors")
     });
-    RUNTIME.spawn(task);
+    RUNTIME.spawn(pagefold_store::vital(task));
 }
 
 /// Tells whether the threads that carry out requests still get round to anything.

@@ -307,7 +307,11 @@ impl Node {
     /// Takes an ownership record that is vacant, or whose lease is over or is ours. Says whether it won.
     async fn take_over(&self, group: &Group, old: OwnershipRecord) -> Result<bool, Refusal> {
         let (listing, began) = (old.listing.clone(), Instant::now());
-        let outcome = self.acquire_ownership(group, old).await;
+        let outcome =
+            AssertUnwindSafe(self.acquire_ownership(group, old)).catch_unwind().await.unwrap_or_else(|_| {
+                self.owners.note_panic(listing.id);
+                Err(Refusal::Later("opening the database met a bug, which the server's log describes".into()))
+            });
         match &outcome {
             Err(refusal) => self.handovers.failures.note(&listing, refusal, began.elapsed()),
             Ok(true) if self.handovers.failures.forget(listing.id) || began.elapsed() > SLOW_TAKEOVER => {
@@ -431,6 +435,9 @@ impl Node {
             Ok((history, free))
         };
         let quarantine = |why: &str| Refusal::Unavailable(format!("the database is set aside, since {why}"));
+        if self.owners.keeps_panicking(ownership.listing.id) {
+            return Ok(Err(quarantine("it keeps meeting a bug, which the server's log describes")));
+        }
         Ok(match AssertUnwindSafe(open).catch_unwind().await {
             Ok(Ok(opened)) => Ok(opened),
             Ok(Err(damage @ Error::Damaged(_))) => Err(refusal::of(damage)),

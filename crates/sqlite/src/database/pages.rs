@@ -193,6 +193,10 @@ impl Database {
 }
 
 impl Contents for Database {
+    fn after_panic(&mut self) {
+        self.connection.end();
+    }
+
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure> {
         if self.machine.is_locked() {
             match offset < header::LENGTH as u64 && self.machine.may_ignore_report(self.host.as_ref()) {

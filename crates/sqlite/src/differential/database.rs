@@ -27,7 +27,7 @@ const LAST_INSERT_ROWID: i64 = 3;
 
 pub struct Database {
     connection: Connection,
-    api: Api,
+    pub api: Api,
     /// Whether its dry runs follow columns.
     pub is_by_columns: bool,
 }

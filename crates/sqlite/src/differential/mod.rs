@@ -8,6 +8,7 @@
 mod database;
 mod grammar;
 mod listings;
+mod panics;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
