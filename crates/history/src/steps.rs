@@ -92,6 +92,11 @@ impl Steps {
         self.open.iter().filter_map(|it| it.doubt).chain(self.settled.iter().copied())
     }
 
+    /// A date, less what it has been measured to gain by steps that nothing has taken back.
+    pub fn before_steps(&self, date: Timestamp) -> Timestamp {
+        moved(date, -self.open.iter().filter(|it| it.is_measured).map(|it| it.by).sum::<i64>().max(0))
+    }
+
     /// Whether the steps that have a doubt are the same.
     pub fn has_doubts_of(&self, other: &Self) -> bool {
         let [own, other] = [self, other].map(|it| it.open.iter().filter(|it| it.doubt.is_some()));

@@ -401,6 +401,7 @@ impl History {
     async fn window(&self) -> Result<(Timestamp, Timestamp), Error> {
         let (trusted_clock, believed) = (self.archive.trusted_clock(), self.believed().time);
         let (date, now) = (trusted_clock.date(), trusted_clock.date_before_jumps());
+        let now = now.min(self.steps(believed).before_steps(date));
         let start = self.start_of_window(now.clamp(believed, after(believed, SMALL_STEP)).min(date));
         let gc_horizon = self.versions.pins.gc_horizon();
         let gc_horizon = self

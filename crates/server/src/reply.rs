@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pagefold_access::Grant;
-use pagefold_format::Author;
+use pagefold_format::{Author, Version};
 use pagefold_history::Reservation;
 use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, transaction, version_4};
@@ -45,6 +45,8 @@ pub struct Reply {
     pub is_operator: bool,
     /// See [`version_4::empty_cache`].
     pub empties_cache: bool,
+    /// Its token may not learn what changed before this version.
+    pub first_in_sight: Version,
     /// The memory that the request holds until it is answered.
     pub charge: Option<Charge>,
     /// What its answer may take besides, if that is charged only once it has stopped waiting.
@@ -78,6 +80,7 @@ impl Reply {
             version,
             is_operator: false,
             empties_cache: false,
+            first_in_sight: Version(0),
             charge: None,
             answer_bytes: 0,
             permit: None,
@@ -139,8 +142,11 @@ impl Reply {
             {
                 Err(refusal)
             }
-            Ok(Answer::Transaction(mut answer)) if self.empties_cache => {
-                version_4::empty_cache(&mut answer);
+            Ok(Answer::Transaction(mut answer)) => {
+                if self.empties_cache {
+                    version_4::empty_cache(&mut answer);
+                }
+                crate::sight::censor_changes(&mut answer, self.first_in_sight);
                 Ok(answer.into())
             }
             response => response.map_err(|refusal| self.fit(refusal)),

@@ -8,6 +8,7 @@ use pagefold_access::Scope;
 use pagefold_format::{Version, words};
 use pagefold_history::{Error, History, Origin, Summary};
 use pagefold_protocol::audit::{Action, Outcome};
+use pagefold_protocol::transaction::{Answer, Changes};
 use pagefold_protocol::{At, Refusal};
 
 /// One database's history, as the tokens of one scope may see it.
@@ -56,6 +57,20 @@ impl<'a> Sight<'a> {
             true => Summary { commit: summary.commit, pages: summary.pages, ..Summary::default() },
             false => summary,
         }
+    }
+}
+
+/// Empties the cache of a client that says it has a version before the `first` in sight, instead of listing what has changed.
+pub fn censor_changes(answer: &mut Answer, first: Version) {
+    if let Answer::Begun { changes, .. }
+    | Answer::BegunWriting { changes, .. }
+    | Answer::Locked { changes, .. }
+    | Answer::Saved { changes, .. }
+    | Answer::Granted { moved: Some((_, changes)), .. }
+    | Answer::Acquired { moved: Some((_, changes)), .. } = answer
+        && changes.from.is_some_and(|from| from < first)
+    {
+        *changes = Changes { to: changes.to, ..Changes::default() };
     }
 }
 

@@ -208,6 +208,19 @@ fn a_clock_that_is_ahead_expires_no_history_that_only_the_backup_has() {
 }
 
 #[test]
+fn a_restart_with_a_date_that_is_ahead_refuses_nothing_as_expired() {
+    let mut machine = Machine::ahead_by(0);
+    let record = Record::new(&machine.server, &["shop"]);
+    machine.command(&["retention", "shop", "4m"]);
+    let replaced = record.add(&machine.server, "shop");
+    record.add(&machine.server, "shop");
+    machine.server.stop();
+    machine.clock.set_ahead_by(3600);
+    machine.server.start();
+    machine.command(&["verify", "shop", "--at", &replaced.time]);
+}
+
+#[test]
 fn a_backup_after_a_jump_of_the_date_answers_for_no_commit_that_it_lacks() {
     let (source, new) = (Machine::ahead_by(0), Machine::ahead_by(7200));
     let (record, backup) = (Record::new(&source.server, &["shop"]), source.server.path("backup"));

@@ -196,6 +196,23 @@ fn no_request_reads_a_page_that_was_cut_off_the_file_before_the_fork() {
 }
 
 #[test]
+fn a_cache_that_claims_a_hidden_version_is_not_told_what_has_changed_since() {
+    let (server, _) = start();
+    for (scope, is_told) in [("*", true), ("ours/*", false)] {
+        let mut client = Raw::connect(&server.pagefold, Some(&server.keys.token(scope, "read")));
+        let (at, lookups) = Default::default();
+        let begin = Step::Begin { at, seen: Some(SECRET), writer_hints: None, lookups };
+        let database = client.id_of("ours/copy");
+        let answer = format!("{:?}", client.ask(&Request::Transaction(database, Handle(0), begin)).unwrap());
+        assert_eq!(
+            !answer.contains("from: None, to: Version(5), pages: [], patches: []"),
+            is_told,
+            "{scope}"
+        );
+    }
+}
+
+#[test]
 fn a_refused_fork_does_not_name_a_database_outside_the_scope() {
     let server = Guarded::start();
     server.command(&server.keys.token("*", "admin"), "fork ours/shop theirs/shop").unwrap_err();

@@ -446,7 +446,9 @@ impl ClientSession {
         reply.is_operator = grant.databases.is_everything();
         if let Some(owner) = owner {
             allow(grant, &owner.ownership().listing.name, profile.access)?;
-            Sight::of(owner.history(), &grant.databases).admit(profile.reads)?;
+            let sight = Sight::of(owner.history(), &grant.databases);
+            sight.admit(profile.reads)?;
+            reply.first_in_sight = sight.first();
             if profile.reserves {
                 reply.grant = Some(grant.clone());
             }
