@@ -45,13 +45,16 @@ impl Scope {
     pub const CLEARING: &str = ".pagefold-clearing";
     /// The length of that tag.
     pub const CLEARING_TAG: usize = 17;
+    /// How the name ends of a fork on which a migration is rehearsed. Before it stands its parent's name.
+    pub const REHEARSAL: &str = ".pagefold-rehearsal";
 
-    /// Whether the database of this name is in scope. A fork that is being cleared is so only together with its parent.
+    /// Whether the database of this name is in scope. Either kind of fork is so only together with its parent.
     pub fn covers(&self, name: &str) -> bool {
         let has =
             |name: &str| self.0.strip_suffix('*').map_or(name == self.0, |prefix| name.starts_with(prefix));
         let tagged = name.strip_suffix(Self::CLEARING);
-        has(name) && tagged.and_then(|it| it.get(..it.len().checked_sub(Self::CLEARING_TAG)?)).is_none_or(has)
+        let parent = tagged.and_then(|it| it.get(..it.len().checked_sub(Self::CLEARING_TAG)?));
+        has(name) && parent.or(name.strip_suffix(Self::REHEARSAL)).is_none_or(|parent| self.covers(parent))
     }
 
     /// What every name in scope starts with.

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use pagefold_client::{Admin, Error, Listing, Name};
 
 /// How the name ends of a fork on which a migration is rehearsed. It is no tenant, so a wildcard does not stand for this.
-pub const REHEARSAL: &str = ".pagefold-rehearsal";
+pub const REHEARSAL: &str = pagefold_access::Scope::REHEARSAL;
 /// The same for one in which `fork` clears what was deleted.
 pub const CLEARING: &str = pagefold_access::Scope::CLEARING;
 
