@@ -1,6 +1,7 @@
 //! A *contact* says how to reach one server. Each leaves its own in the pack store, and whoever reads it may *call* it.
 //!
-//! A call is [`CALLING`], a `u16` of ids, the ids, and a keyed hash of them, with no TLS. The answer is one of four words.
+//! A call is [`CALLING`], a `u16` of ids, the ids, and a keyed hash of them, with no TLS. The answer is one of four words,
+//! after its [`signature`] if the secret was right. Two clusters need share no key or certificate, only the pack store.
 //! A [`Question`] has [`ASKING`] in place of the count, and four numbers in place of the ids.
 
 use std::io;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Locator};
+use pagefold_protocol::recovery::if_sent;
 use pagefold_store::{PackError, PackStore};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -51,6 +53,9 @@ pub struct Contact {
     run: u64,
     /// Its machine's boot and its network namespace, if it could read them.
     network: Option<String>,
+    /// Whether it signs its answers, as version 5 does not.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "if_sent")]
+    signs: Option<bool>,
 }
 
 /// What a server has just noted in its commit store, so that others can tell whether they have the same store.
@@ -83,7 +88,7 @@ pub enum Outcome {
 
 impl Contact {
     pub fn new(address: String, secret: Secret, run: u64) -> Self {
-        Self { host: host_name(), address, secret, run, network: network() }
+        Self { host: host_name(), address, secret, run, network: network(), signs: Some(true) }
     }
 
     /// Where those of a group's server pool are.
@@ -170,12 +175,21 @@ impl Contact {
         socket.write_all(&[&[CALLING][..], &count, &body, proof.as_bytes()].concat()).await?;
         let (mut socket, mut answer) = (socket.take(LONGEST_ANSWER), Vec::new());
         while socket.read_buf(&mut answer).await? > 0 && !answer.ends_with(FAILED) {
-            if answer.ends_with(DONE) {
+            let says = |word: &[u8]| {
+                answer.strip_suffix(word).is_some_and(|rest| {
+                    self.signs.is_none()
+                        || rest.last_chunk().is_some_and(|it: &[u8; blake3::OUT_LEN]| {
+                            signature(&self.secret, proof, word) == *it
+                        })
+                })
+            };
+            if says(DONE) {
                 return Ok(Outcome::Done);
-            } else if answer.ends_with(ORIGINAL) {
+            } else if says(ORIGINAL) {
                 return Ok(Outcome::Original);
             } else if answer.ends_with(STRANGER) {
-                return Ok(Outcome::Gone);
+                // In another network, the address may be another machine's.
+                return Ok(if self.is_in_this_network() { Outcome::Gone } else { Outcome::Unknown });
             }
         }
         Ok(Outcome::Unknown)
@@ -185,6 +199,14 @@ impl Contact {
     pub async fn probe(&self) -> (&Self, Outcome) {
         (self, self.call(&[], TO_ANSWER_A_PROBE).await)
     }
+}
+
+/// Shows that a word answers the call with this `proof`, and comes from a server that has the secret.
+pub fn signature(secret: &Secret, proof: blake3::Hash, word: &[u8]) -> blake3::Hash {
+    blake3::keyed_hash(
+        &blake3::derive_key("pagefold answer to a call", secret),
+        &[proof.as_bytes(), word].concat(),
+    )
 }
 
 /// Every contact that can be read, with its object's name.

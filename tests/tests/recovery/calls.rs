@@ -70,6 +70,20 @@ fn an_old_server_that_neither_answers_nor_is_down_needs_the_operators_word() {
 }
 
 #[test]
+fn only_an_answer_from_the_old_cluster_itself_shows_that_it_has_stopped() {
+    use std::io::{Read, Write};
+    let mut old = with_shop(Pagefold::serve(), packs_of);
+    old.kill();
+    let other = std::net::TcpListener::bind(old.url.trim_start_matches("pagefold://")).unwrap();
+    std::thread::spawn(move || {
+        for mut socket in other.incoming().flatten() {
+            _ = socket.write_all(b"\0done\n").and_then(|()| socket.read_to_end(&mut Vec::new()));
+        }
+    });
+    assert!(complaint(&serve_on(&packs_of(&old)), &["recover"]).contains("--yes"));
+}
+
+#[test]
 fn a_recovery_in_a_copy_of_the_pack_store_stops_the_original_for_no_longer_than_an_outage() {
     let old = with_shop(Pagefold::serve(), packs_of);
     let copies = ["first", "second"].map(|name| old.path(name));

@@ -167,8 +167,8 @@ async fn insist_on_tls(socket: &mut TcpStream, node: &Node) -> io::Result<()> {
         return Ok(());
     }
     look_for_watcher(first, node);
-    let answer = if first == [CALLING] { node.take_call(socket).await? } else { &frame::WANTS_TLS };
-    socket.write_all(answer).await?;
+    let answer = if first == [CALLING] { node.take_call(socket).await? } else { frame::WANTS_TLS.into() };
+    socket.write_all(&answer).await?;
     // Closing with bytes unread would reset the connection, and the client might never see why.
     tokio::io::copy(&mut socket.take(UNAUTHENTICATED_BUFFER as u64), &mut tokio::io::sink()).await?;
     Err(io::Error::other("the client does not use TLS"))
@@ -216,7 +216,7 @@ impl Inbox<'_> {
                 self.socket.peek(&mut first).await?;
                 look_for_watcher(first, node);
                 if first == [CALLING] {
-                    self.outbox.send(node.take_call(&mut self.socket).await?);
+                    self.outbox.send(&node.take_call(&mut self.socket).await?);
                     // The caller closes the connection once it has the answer.
                     self.socket.read_u8().await?;
                     return Err(io::Error::other("a call has too many bytes"));

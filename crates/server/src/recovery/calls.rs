@@ -23,7 +23,7 @@ use super::packs::later;
 use crate::contact::host_name;
 use crate::contact::{
     ASKING, AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, ORIGINAL, Outcome, Question, STRANGER,
-    Secret, read_contacts, secret_key,
+    Secret, read_contacts, secret_key, signature,
 };
 use crate::groups::Group;
 use crate::node::Node;
@@ -205,7 +205,7 @@ impl Node {
     }
 
     /// Reads a call from its first byte on, does what it says, and returns the answer.
-    pub async fn take_call(&self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<&'static [u8]> {
+    pub async fn take_call(&self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
         let (_, kind) = (socket.read_u8().await?, socket.read_u16().await?);
         let count = if kind == ASKING { 4 } else { usize::from(kind) };
         if count > IDS_IN_A_CALL {
@@ -214,21 +214,23 @@ impl Node {
         let (mut body, mut proof) = (vec![0; count * size_of::<u64>()], [0; blake3::OUT_LEN]);
         socket.read_exact(&mut body).await?;
         socket.read_exact(&mut proof).await?;
-        let Some(secret) = *self.calls.secret.lock() else { return Ok(FAILED) };
+        let Some(secret) = *self.calls.secret.lock() else { return Ok(FAILED.into()) };
         if blake3::keyed_hash(&secret, &body) != proof {
-            return Ok(STRANGER);
+            return Ok(STRANGER.into());
         }
         let numbers: Vec<_> = body.as_chunks().0.iter().map(|it| u64::from_be_bytes(*it)).collect();
-        if kind == ASKING {
-            return Ok(self.take_question(&numbers).await);
-        }
-        let ids = numbers.into_iter().map(DatabaseId);
-        Ok(match self.suspend(ids.collect()).await {
+        let word =
+            if kind == ASKING { self.take_question(&numbers).await } else { self.take_fences(numbers).await };
+        Ok([signature(&secret, proof.into(), word).as_bytes(), word].concat())
+    }
+
+    async fn take_fences(&self, ids: Vec<u64>) -> &'static [u8] {
+        match self.suspend(ids.into_iter().map(DatabaseId).collect()).await {
             Ok(()) => DONE,
             Err(refusal) => {
                 tracing::warn!(%refusal, "could not suspend the databases that another cluster is recovering");
                 FAILED
             }
-        })
+        }
     }
 }
