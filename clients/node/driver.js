@@ -28,7 +28,6 @@ const { mayBeTypeORMs, watchTypeORM } = require("./typeorm");
 const UNNAMED_BEGIN = /^\s*BEGIN(\s+(?:DEFERRED|IMMEDIATE))?(?:\s+TRANSACTION)?(?=\s*(;|$))/i;
 const SAVEPOINT = /^\s*SAVEPOINT\b/i;
 const COMMIT = /^\s*(COMMIT|END)\b|;\s*COMMIT[;\s]*$/i;
-const ROLLBACK = /^\s*ROLLBACK\b/i;
 const ENDING = /^\s*(COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT)\b[^;]*[;\s]*$/i;
 const PLAIN_BEGIN = /^\s*BEGIN(?!\s+(IMMEDIATE|EXCLUSIVE))[^;]*[;\s]*$/i;
 const NO_WRITE = /^\s*(SELECT|BEGIN|COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT|PRAGMA(?![^;]*\b(user_version|application_id)\b))\b[^;]*[;\s]*$/i;
@@ -64,11 +63,6 @@ const enclosed = new WeakMap();
 const haveSteppedOut = new WeakSet();
 /** @type {WeakMap<Database.Database, boolean>} */
 const arePagefold = new WeakMap();
-/**
- * Whether a write has been saved by itself since the last transaction, unless that was TypeORM's, whose ROLLBACK must never fail.
- * @type {WeakMap<Database.Database, boolean>}
- */
-const haveSavedSince = new WeakMap();
 const state = { isLocking: false, sharesTransactions: false };
 
 const { exec, prepare } = Database.prototype;
@@ -143,6 +137,13 @@ function makeWay(db, transaction) {
 }
 
 /**
+ * The extension knows Knex and TypeORM by the text of their BEGIN, and is wary of them. We mend the one, and can tell the other.
+ * @param {Database.Database} db
+ * @param {string} sql
+ */
+const withoutHabit = (db, sql) => (sql === BEGIN_OF_TYPEORM && !mayBeTypeORMs(db) ? "BEGIN" : sql.replace(/^BEGIN;/, "BEGIN ;"));
+
+/**
  * Runs SQL that is not a plain query.
  * @template R
  * @param {Database.Database} db
@@ -158,9 +159,6 @@ function watch(db, sql, isPrograms, run) {
   if (COMMIT.test(sql) && enclosed.has(db) && enclosed.get(db) === attempts.getStore()) {
     throw new TypeError("a transaction's function can't commit; that is done once it has returned");
   }
-  if (haveSavedSince.get(db) && !db.inTransaction && ROLLBACK.test(sql)) {
-    throw new Database.SqliteError("cannot rollback - no transaction is active", "SQLITE_ERROR");
-  }
   const request = currentRequest();
   if (transactions().get(db)?.isAbandoned && !ENDING.test(sql)) db.exec("ROLLBACK");
   const transaction = transactions().get(db);
@@ -175,10 +173,10 @@ function watch(db, sql, isPrograms, run) {
   const beginning = transaction ? transaction.beginning : isPrograms && couldLoseOthers(db, sql) ? new Beginning() : undefined;
   const takesLock = !transaction && beginning?.takesLock;
   try {
-    const result = run(takesLock ? sql.replace(UNNAMED_BEGIN, "BEGIN$1 TRANSACTION locked") : sql);
-    if (takesLock && SAVEPOINT.test(sql) && db.inTransaction) takeLock(db);
+    const keepsText = SAVEPOINT.test(sql) || (sql === BEGIN_OF_TYPEORM && mayBeTypeORMs(db));
+    const result = run(takesLock && !keepsText ? sql.replace(UNNAMED_BEGIN, "BEGIN$1 TRANSACTION locked") : withoutHabit(db, sql));
+    if (takesLock && keepsText && db.inTransaction) takeLock(db);
     if (COMMIT.test(sql) && enclosed.has(db) && attempts.getStore()?.db !== db) haveSteppedOut.add(db);
-    if (!transaction && haveSavedSince.has(db) && !NO_WRITE.test(sql)) haveSavedSince.set(db, true);
     return result;
   } finally {
     if (!db.inTransaction) noteEnd(db, beginning);
@@ -195,8 +193,6 @@ function noteBegin(db, sql, known) {
   const transaction = { ...known, mayMakeWay: PLAIN_BEGIN.test(sql), isConcurrent: sql === BEGIN_CONCURRENT, began: performance.now() };
   open.set(db, transaction);
   haveSteppedOut.delete(db);
-  if (sql === BEGIN_OF_TYPEORM && mayBeTypeORMs(db)) haveSavedSince.delete(db);
-  else haveSavedSince.set(db, false);
   state.sharesTransactions ||= transaction.mayAwait && !isLent(db);
   if (transaction.mayMakeWay && transaction.beginning?.takesLock) setTimeout(() => makeWay(db, transaction), LONGEST_READ_MS).unref();
 }

@@ -22,41 +22,61 @@ const lastSteps = new WeakMap();
 /** @type {WeakSet<object>} */
 const wrapped = new WeakSet();
 /**
- * Those whose last COMMIT has failed, and that the program has not yet rolled back.
+ * The runners whose last COMMIT has failed, and that the program has not yet rolled back.
  * @type {WeakSet<Runner>}
  */
 const losers = new WeakSet();
+/**
+ * Of those, the one whose transaction a connection is still counted to be in.
+ * @type {WeakMap<object, Runner>}
+ */
+const unended = new WeakMap();
 
 /**
- * TypeORM would take each later transaction for a part of this one, and never commit it.
+ * Ends that transaction. TypeORM would take each later one for a part of it, and never commit.
  * @param {Runner} runner
  */
-function endIfForgotten(runner) {
+function endLost(runner) {
   const db = runner.driver.databaseConnection;
-  if (!losers.has(runner) || runner.transactionDepth !== 1) return;
+  if (!unended.delete(db) || runner.transactionDepth !== 1) return;
   if (db.inTransaction) db.exec("ROLLBACK");
+  // The extension refuses writes until it has heard one.
+  else if (db.open) db.exec("BEGIN; ROLLBACK");
   Object.assign(runner, { transactionDepth: 0, isTransactionActive: false });
 }
 
 /** @type {Record<string, (runner: Runner, step: () => Promise<unknown>) => Promise<unknown>>} */
 const STEPS = {
-  startTransaction: (runner, step) =>
-    step().catch((error) => {
+  async startTransaction(runner, step) {
+    endLost(runner);
+    losers.delete(runner);
+    return step().catch((error) => {
       runner.isTransactionActive = runner.transactionDepth > 0;
       throw error;
-    }),
+    });
+  },
   commitTransaction(runner, step) {
     const isOutermost = runner.transactionDepth === 1;
     return step().catch((error) => {
       if (isOutermost && runner.transactionDepth === 0) throw afterCommit(error);
       if (isOutermost && error?.query === "COMMIT") {
         losers.add(runner);
-        setImmediate(endIfForgotten, runner);
+        unended.set(runner.driver.databaseConnection, runner);
+        setImmediate(endLost, runner);
       }
       throw error;
     });
   },
-  rollbackTransaction: (runner, step) => (losers.delete(runner) && !runner.isTransactionActive ? Promise.resolve() : step()),
+  async rollbackTransaction(runner, step) {
+    const db = runner.driver.databaseConnection;
+    // Whatever transaction is open now is another's.
+    if (losers.delete(runner) && unended.get(db) !== runner) return undefined;
+    unended.delete(db);
+    return step().catch((error) => {
+      if (!db.inTransaction) unended.set(db, runner), endLost(runner);
+      throw error;
+    });
+  },
 };
 
 /**
@@ -86,6 +106,18 @@ function inTurn(step, around) {
 }
 
 /**
+ * A driver gives all its callers the same runner. Each gets a proxy of its own instead, so that we can tell them apart.
+ * @param {{ createQueryRunner(...args: unknown[]): Runner }} drivers
+ */
+function tellCallersApart(drivers) {
+  const { createQueryRunner } = drivers;
+  drivers.createQueryRunner = function (...args) {
+    const runner = createQueryRunner.apply(this, args);
+    return lastSteps.has(runner.driver.databaseConnection) ? new Proxy(runner, {}) : runner;
+  };
+}
+
+/**
  * Comes as TypeORM may be setting a connection up, so by then the program has loaded it.
  * @param {object} db
  */
@@ -95,6 +127,8 @@ function watchTypeORM(db) {
     const runners = require.cache[file]?.exports.BetterSqlite3QueryRunner?.prototype;
     if (!runners || wrapped.has(runners)) continue;
     wrapped.add(runners);
+    const drivers = require.cache[file.replace(/QueryRunner\.js$/, "Driver.js")]?.exports.BetterSqlite3Driver?.prototype;
+    if (drivers) tellCallersApart(drivers);
     for (const [name, around] of Object.entries(STEPS)) runners[name] = inTurn(runners[name], around);
   }
 }

@@ -195,6 +195,11 @@ impl<H: HostView> Machine<H> {
             && !host.running().any(StatementView::writes)
     }
 
+    /// Whether a transaction has met a failure since the application last began one.
+    pub fn is_rollback_owed(&self) -> bool {
+        self.is_rollback_owed
+    }
+
     /// A later write has been saved. A `ROLLBACK` that succeeded now would pass for having undone that.
     pub fn forgo_rollback(&mut self) {
         self.is_rollback_owed = false;

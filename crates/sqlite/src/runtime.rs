@@ -1,18 +1,41 @@
-//! What the program's language does with its connections.
+//! Drivers that mishandle a failed transaction. Each is known by its language and the exact text of its `BEGIN`.
+//!
+//! A program that is taken for one of them by mistake only waits for the lock, or has to roll back as the manual says.
 
+use std::ffi::CStr;
 use std::sync::OnceLock;
 
-/// Whether its drivers stay in a transaction for good if their `ROLLBACK` fails, as Node's TypeORM and PHP's PDO do.
-/// Our package for Node tells TypeORM from the others.
+/// What the driver that has begun a transaction does when that fails.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Habit {
+    #[default]
+    Sound,
+    /// Knex fulfils `trx.commit()` whatever `COMMIT` says. Our package for Node mends that, and sends another text.
+    HidesFailedCommit,
+    /// TypeORM and PHP's PDO believe that they are in the transaction until a `ROLLBACK` has succeeded.
+    NeedsLateRollback,
+}
+
+impl Habit {
+    pub fn of(begin: &[u8]) -> Self {
+        static IS_NODE: OnceLock<bool> = OnceLock::new();
+        static IS_PHP: OnceLock<bool> = OnceLock::new();
+        let is_node = || has_symbol(&IS_NODE, c"napi_create_function");
+        match begin {
+            b"BEGIN;" if is_node() => Self::HidesFailedCommit,
+            b"BEGIN TRANSACTION" if is_node() => Self::NeedsLateRollback,
+            _ if has_symbol(&IS_PHP, c"zend_execute") => Self::NeedsLateRollback,
+            _ => Self::Sound,
+        }
+    }
+}
+
 #[allow(unsafe_code)]
-pub fn needs_late_rollback() -> bool {
-    static ANSWER: OnceLock<bool> = OnceLock::new();
+fn has_symbol(known: &OnceLock<bool>, name: &CStr) -> bool {
     // Not `get_or_init`, which a fork could leave waiting for ever.
-    ANSWER.get().copied().unwrap_or_else(|| {
-        let answer = [c"napi_create_function", c"zend_execute"].iter().any(|name| {
-            // SAFETY: the name is a C string, and the symbol is not used.
-            unsafe { !libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).is_null() }
-        });
-        *ANSWER.get_or_init(|| answer)
+    known.get().copied().unwrap_or_else(|| {
+        // SAFETY: the name is a C string, and the symbol is not used.
+        let answer = unsafe { !libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).is_null() };
+        *known.get_or_init(|| answer)
     })
 }

@@ -19,11 +19,13 @@ pub struct WriterRule {
     pub has_pointer_maps: bool,
     /// Whether its program has asked for `auto_vacuum`, and a release that did not keep pointer maps has made it.
     pub lacks_pointer_maps: bool,
+    /// Whether the transaction's driver would report a conflict at a statement, but not at `COMMIT`.
+    pub hides_failed_commit: bool,
 }
 
 impl WriterRule {
     pub fn new(chosen: Writers) -> Self {
-        Self { chosen, has_seen_header: false, has_pointer_maps: false, lacks_pointer_maps: false }
+        Self { chosen, has_seen_header: false, has_pointer_maps: false, lacks_pointer_maps: false, hides_failed_commit: false }
     }
 
     /// Takes bytes from the file's start.
@@ -40,7 +42,8 @@ impl WriterRule {
 
     /// A transaction that is named `concurrent` overrules that, and so does a lone statement that is safe to run again.
     pub fn writers(&self, is_concurrent: bool, host: Option<&Host>) -> Writers {
-        let chosen = if is_concurrent { Writers::Many } else { self.chosen };
+        let usual = if self.hides_failed_commit { Writers::One } else { self.chosen };
+let chosen = if is_concurrent { Writers::Many } else { usual };
         if self.has_pointer_maps || host.is_some_and(Host::has_other_writable_file) {
             Writers::One
         } else {

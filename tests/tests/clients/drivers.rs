@@ -99,7 +99,7 @@ fn a_backup_into_a_busy_database_ends_and_is_saved_if_it_says_so() {
 }
 
 #[test]
-fn pdo_begins_again_after_a_write_has_come_before_its_late_rollback() {
+fn pdo_saves_no_write_before_its_late_rollback_and_then_goes_on() {
     let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
     let db = pagefold.open("shop");
     db.run("CREATE TABLE stock AS SELECT 3 AS n");
@@ -111,6 +111,7 @@ fn pdo_begins_again_after_a_write_has_come_before_its_late_rollback() {
         try { $db->commit(); exit(1); } catch (PDOException) {}
         for ($try = 0; $try < 3; $try++) try { $db->exec("UPDATE stock SET n = 7"); } catch (PDOException) {}
         $db->rollBack();
+        $db->exec("UPDATE stock SET n = n + 1");
         $db->beginTransaction();
         $db->exec("UPDATE stock SET n = n * n");
         $db->commit();"#;
@@ -119,7 +120,7 @@ fn pdo_begins_again_after_a_write_has_come_before_its_late_rollback() {
         php.args(["run", "--files", "shop.db=shop", "--", "php", "-r", program])
             .env("PAGEFOLD_WRITERS", "many"),
     );
-    assert_eq!(db.number("SELECT n FROM stock"), 49);
+    assert_eq!(db.number("SELECT n FROM stock"), 51 * 51);
 }
 
 #[test]

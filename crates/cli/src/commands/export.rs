@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Context, ensure};
-use pagefold_client::note::with_suffix;
+use pagefold_client::note::{unbar, with_suffix};
 use pagefold_client::{Admin, At, Client, Connection, Inspector, Name, Purpose, Target};
 use pagefold_format::PageNo;
 use pagefold_format::row::Chain;
@@ -79,6 +79,7 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
     })?;
     partial.as_file().sync_all()?;
     partial.persist(file)?;
+    unbar(file);
     File::open(folder)?.sync_all()?;
     drop(progress);
     let (size, version, time) = (output::size(length), source.db.version(), output::time(source.db.time()));

@@ -18,8 +18,8 @@ const BY_HAND: &str = "moved";
 /// What `pagefold import --retire` adds to the old file's name.
 pub const RETIRED: &str = ".imported";
 
-/// Where the link of [`bar`] leads.
-const BAR: &str = "this database is in Pagefold/open it under pagefold run";
+/// How the name of the hidden, empty file ends to which the link of [`bar`] leads.
+const BAR: &str = "-is-in-pagefold";
 
 /// The length of every database is a multiple of this, and that of no note.
 const SMALLEST_PAGE: u64 = 512;
@@ -116,18 +116,37 @@ pub fn leave(file: &Path, name: &str) -> io::Result<()> {
     let note = File::from(rustix::fs::open(file, flags, Mode::from_raw_mode(0o666))?);
     note.write_all_at(usual_text(name).as_bytes(), 0)?;
     note.sync_all()?;
-    let journal = with_suffix(file, "-journal");
-    if rustix::fs::readlink(&journal, []).is_ok_and(|target| target.to_bytes() == BAR.as_bytes()) {
-        _ = rustix::fs::unlink(&journal);
-    }
+    unbar(file);
     Ok(())
 }
 
 /// Keeps a SQLite without Pagefold from writing a file that has no note yet, until [`leave`] gives it one.
 ///
-/// A note would say that the database exists. This is a link to nowhere in its journal's place, which SQLite can't open.
+/// A note would say that the database exists. This is a link in its journal's place, which SQLite refuses to follow. It leads to
+/// a file of its own, so that other programs can read it, copy it and change its mode.
 pub fn bar(file: &Path) -> io::Result<()> {
-    Ok(rustix::fs::symlink(BAR, with_suffix(file, "-journal"))?)
+    let (journal, end) = (with_suffix(file, "-journal"), end_of_bar(file));
+    if !is_barred(file) {
+        rustix::fs::symlink(&end, journal)?;
+    }
+    let flags = OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(file.with_file_name(end), flags, Mode::from_raw_mode(0o666)).map(drop)?)
+}
+
+/// Undoes that, as far as it can.
+pub fn unbar(file: &Path) {
+    if is_barred(file) {
+        _ = rustix::fs::unlink(with_suffix(file, "-journal"));
+    }
+    _ = rustix::fs::unlink(file.with_file_name(end_of_bar(file)));
+}
+
+fn is_barred(file: &Path) -> bool {
+    rustix::fs::readlink(with_suffix(file, "-journal"), []).is_ok_and(|it| it.to_bytes() == end_of_bar(file).as_bytes())
+}
+
+fn end_of_bar(file: &Path) -> String {
+    format!(".{}{BAR}", file.file_name().unwrap_or_default().display())
 }
 
 /// The database whose journal, super-journal, log or shared memory would have this path.

@@ -291,7 +291,7 @@ impl Database {
         result.map_err(|error| self.commit_failed(error))?;
         self.machine.note_saved(&header);
         self.unsaved_transaction.take_if(|it| *it == self.transaction);
-        if !crate::runtime::needs_late_rollback() {
+        if self.habit != crate::runtime::Habit::NeedsLateRollback {
             self.machine.forgo_rollback();
         }
         self.look_for_obstacle();

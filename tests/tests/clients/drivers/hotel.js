@@ -13,7 +13,7 @@ function race(guest) {
   rivalsGuest = null;
   if (name) {
     try {
-      rival.exec(`BEGIN; UPDATE rooms SET taken = taken + 1; INSERT INTO bookings(guest) VALUES ('${name}'); COMMIT`);
+      rival.exec(`BEGIN DEFERRED; UPDATE rooms SET taken = taken + 1; INSERT INTO bookings(guest) VALUES ('${name}'); COMMIT`);
       console.log("-", name);
     } catch {
       if (rival.inTransaction) rival.exec("ROLLBACK");

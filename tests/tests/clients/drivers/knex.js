@@ -21,5 +21,12 @@ book({
       await transaction("rooms").increment("taken");
       return (await transaction("bookings").insert(booking(guest)))[0];
     }),
+  async handle(guest) {
+    const transaction = await knex.transaction();
+    const book = () => transaction("bookings").insert(booking(guest));
+    const [id] = await transaction("rooms").increment("taken").then(book).catch((error) => transaction.rollback().then(() => Promise.reject(error)));
+    await transaction.commit();
+    return id;
+  },
   insertAfterwards: insert,
 }).finally(() => knex.destroy());

@@ -15,8 +15,12 @@ const TAKE = "UPDATE rooms SET taken = 1 * taken + 1";
     rival.exec(TAKE);
   };
   // Another request's query and write come between the lost COMMIT and the ROLLBACK.
-  db.subscribers.push({ beforeTransactionRollback: () => db.query("SELECT * FROM rooms").catch(() => db.query(TAKE)) });
+  const refusals = [];
+  const write = () => db.query(TAKE).catch((error) => refusals.push(error.code));
+  db.subscribers.push({ beforeTransactionRollback: () => db.query("SELECT * FROM rooms").catch(write) });
   await assert.rejects(db.transaction(lose), { code: "SQLITE_BUSY" });
+  assert.deepStrictEqual(refusals, ["SQLITE_ABORT"]);
+  await db.query(TAKE);
   assert.strictEqual(rival.prepare("SELECT taken FROM rooms").pluck().get(), 2);
   await assert.rejects(db.transaction(() => Promise.reject(new Error("not valid"))));
   await db.transaction((manager) => manager.query("INSERT INTO bookings(guest) VALUES ('Ann')"));

@@ -132,7 +132,7 @@ test("TypeORM goes on committing after a failed commit that nobody has rolled ba
   assert.deepEqual(saved, [1]);
 });
 
-test("a late ROLLBACK fails once a write has been saved, unless it is TypeORM's", async () => {
+test("a late ROLLBACK fails once a write has been saved, and before TypeORM's none is", async () => {
   tally.expectedLosses = 1;
   const loseAndWrite = (on) => {
     sell(on.exec("BEGIN TRANSACTION concurrent"));
@@ -149,7 +149,7 @@ test("a late ROLLBACK fails once a write has been saved, unless it is TypeORM's"
   await assert.rejects(source.transaction(lose), pagefold.isBusy);
   await assert.rejects(source.transaction(async () => assert.fail("declined")));
   await source.transaction((it) => it.query("INSERT INTO log VALUES (3)"));
-  assert.deepEqual(column("SELECT * FROM log"), [1, 2, 3]);
+  assert.deepEqual(column("SELECT * FROM log"), [1, 3]);
 });
 
 withKnex("a lost commit at the end of a callback's chain ends no process", async (knex) => {

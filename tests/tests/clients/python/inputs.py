@@ -89,6 +89,11 @@ class Once(Case):
                 driver(lambda run, it=write: (run("UPDATE stock SET n = 7"), it(), run("INSERT INTO sales(buyer) VALUES (2)")))
                 self.assertEqual(column("SELECT n || line || buyer FROM stock, log, sales"), ["712"])
 
+    def test_nor_after_an_inner_transaction(self):
+        for driver in self.each_driver():
+            driver(lambda run: (run("SAVEPOINT a"), run("ROLLBACK TO a"), run("RELEASE a"), audit()))
+            self.assertEqual(column("SELECT * FROM log"), [1])
+
     def test_its_reads_there_leave_it_the_lock(self):
         def read():
             with engine.begin() as db:
