@@ -52,6 +52,10 @@ pub struct Machine<H: HostView> {
     stalled: Stalled,
     /// Whether a transaction has met a failure since the application last began one.
     is_rollback_owed: bool,
+    /// Whether that one's driver would never commit again if its `ROLLBACK` failed.
+    needs_late_rollback: bool,
+    /// Whether such a driver has yet to end it.
+    is_thought_open: bool,
     /// Whether an inner `RELEASE` has failed. SQLite drops the savepoint before it lets its modules write.
     has_lost_savepoint: bool,
     /// What a write or a commit has failed with, if SQLite then rolls back.
@@ -106,6 +110,8 @@ impl<H: HostView> Default for Machine<H> {
             stepping: None,
             stalled: Stalled::default(),
             is_rollback_owed: false,
+            needs_late_rollback: false,
+            is_thought_open: false,
             has_lost_savepoint: false,
             refusal: None,
             is_outlived: false,
@@ -195,14 +201,40 @@ impl<H: HostView> Machine<H> {
             && !host.running().any(StatementView::writes)
     }
 
-    /// Whether a transaction has met a failure since the application last began one.
-    pub fn is_rollback_owed(&self) -> bool {
-        self.is_rollback_owed
+    /// The application begins a transaction. Some drivers believe that they are in it until a `COMMIT` or `ROLLBACK` succeeds.
+    pub fn note_driver(&mut self, needs_late_rollback: bool) {
+        (self.needs_late_rollback, self.is_thought_open) = (needs_late_rollback, needs_late_rollback);
+    }
+
+    /// Any other of its statements is starting.
+    pub fn follow_driver(&mut self, host: &H, statement: H::Statement<'_>) {
+        if !self.is_thought_open {
+            return;
+        }
+        let rolls_back = statement.rolls_back() && !statement.rolls_back_to_savepoint();
+        if rolls_back || host.autocommit() && !self.is_rollback_owed {
+            self.is_thought_open = false;
+        } else if statement.has_verb(&["commit", "end"]) && !host.autocommit() && self.check().is_ok() {
+            // It has got over any failure so far.
+            self.is_rollback_owed = false;
+        }
+    }
+
+    /// Refuses a write that would be saved by itself, though its driver is going to roll back and be told that it has.
+    fn check_rolled_back(&self, host: &H) -> Result<(), Failure> {
+        let is_lone_write = || host.autocommit() && host.running().any(|it| it.writes() && !it.begins());
+        if self.is_thought_open && self.is_rollback_owed && is_lone_write() {
+            return Err(Failure::new(
+                codes::ABORT_ROLLBACK,
+                "a failure has ended the transaction; roll back before the next write",
+            ));
+        }
+        Ok(())
     }
 
     /// A later write has been saved. A `ROLLBACK` that succeeded now would pass for having undone that.
     pub fn forgo_rollback(&mut self) {
-        self.is_rollback_owed = false;
+        self.is_rollback_owed &= self.needs_late_rollback;
     }
 
     /// The SQL to run before the application's own `ROLLBACK` of a transaction that such a failure has ended already.
@@ -307,6 +339,7 @@ impl<H: HostView> Machine<H> {
 
     /// Fails with what the application has yet to hear of, until that is sure to reach it.
     pub fn report_late(&mut self, host: Option<&H>) -> Result<(), Failure> {
+        host.map_or(Ok(()), |host| self.check_rolled_back(host))?;
         let Some(failure) = self.abort.unreported(host).cloned() else { return Ok(()) };
         // The application's statement takes the first lock itself, before any module's runs inside it.
         let is_nested = |host: &H| host.running().nth(1).is_some() || host.is_serializing();

@@ -25,7 +25,13 @@ pub struct WriterRule {
 
 impl WriterRule {
     pub fn new(chosen: Writers) -> Self {
-        Self { chosen, has_seen_header: false, has_pointer_maps: false, lacks_pointer_maps: false, hides_failed_commit: false }
+        Self {
+            chosen,
+            has_seen_header: false,
+            has_pointer_maps: false,
+            lacks_pointer_maps: false,
+            hides_failed_commit: false,
+        }
     }
 
     /// Takes bytes from the file's start.
@@ -43,7 +49,7 @@ impl WriterRule {
     /// A transaction that is named `concurrent` overrules that, and so does a lone statement that is safe to run again.
     pub fn writers(&self, is_concurrent: bool, host: Option<&Host>) -> Writers {
         let usual = if self.hides_failed_commit { Writers::One } else { self.chosen };
-let chosen = if is_concurrent { Writers::Many } else { usual };
+        let chosen = if is_concurrent { Writers::Many } else { usual };
         if self.has_pointer_maps || host.is_some_and(Host::has_other_writable_file) {
             Writers::One
         } else {

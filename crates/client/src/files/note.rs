@@ -142,7 +142,8 @@ pub fn unbar(file: &Path) {
 }
 
 fn is_barred(file: &Path) -> bool {
-    rustix::fs::readlink(with_suffix(file, "-journal"), []).is_ok_and(|it| it.to_bytes() == end_of_bar(file).as_bytes())
+    rustix::fs::readlink(with_suffix(file, "-journal"), [])
+        .is_ok_and(|it| it.to_bytes() == end_of_bar(file).as_bytes())
 }
 
 fn end_of_bar(file: &Path) -> String {

@@ -291,9 +291,7 @@ impl Database {
         result.map_err(|error| self.commit_failed(error))?;
         self.machine.note_saved(&header);
         self.unsaved_transaction.take_if(|it| *it == self.transaction);
-        if self.habit != crate::runtime::Habit::NeedsLateRollback {
-            self.machine.forgo_rollback();
-        }
+        self.machine.forgo_rollback();
         self.look_for_obstacle();
         Ok(())
     }

@@ -7,12 +7,9 @@ use pagefold_client::Error;
 
 use super::Database;
 use crate::file::Contents;
-use crate::ffi;
 use crate::host::{Host, Statement};
-use crate::runtime::Habit;
 use crate::locking::Named;
-
-const ROLL_BACK_FIRST: &str = "a failure has ended the transaction; roll back before the next write";
+use crate::runtime::Habit;
 
 impl Database {
     /// Stops a write that is starting on pages which could not be flushed, and would only be called read-only.
@@ -25,33 +22,26 @@ impl Database {
     }
 
     /// One of the application's own statements is starting.
-    pub fn follow_application(&mut self, host: &Host, statement: Statement<'_>) {
-        let commits = statement.has_verb(&["commit", "end"]);
-        let rolls_back = statement.rolls_back() && !statement.rolls_back_to_savepoint();
-        if commits || rolls_back {
+    fn follow_application(&mut self, host: &Host, statement: Statement<'_>) {
+        if statement.has_verb(&["commit", "end", "rollback"]) && !statement.rolls_back_to_savepoint() {
             self.connection.withdraw_offer();
         }
         if self.connection.follow_offer() {
             self.named = Named::Concurrent;
         }
-        if host.autocommit() && statement.begins() {
-            self.is_thought_open = self.habit == Habit::NeedsLateRollback;
-        } else if rolls_back || host.autocommit() && !self.machine.is_rollback_owed() {
-            self.is_thought_open = false;
-        } else if self.is_thought_open && commits && !host.autocommit() && self.machine.check().is_ok() {
-            // It has got over any failure so far.
-            self.machine.forgo_rollback();
+        let habit = statement.sql().filter(|_| host.autocommit() && statement.begins()).map(Habit::of);
+        if host.autocommit() {
+            self.writer_rule.hides_failed_commit = habit == Some(Habit::HidesFailedCommit);
         }
-    }
-
-    /// Refuses a write that would be saved by itself, though its driver is going to roll back and be told that it has.
-    pub(super) fn check_rolled_back(&self) -> Result<(), Failure> {
-        let has_ended = self.machine.is_rollback_owed() && self.host.is_some_and(|host| host.autocommit());
-        if self.is_thought_open && has_ended { Err(Failure::new(ffi::ABORT, ROLL_BACK_FIRST)) } else { Ok(()) }
+        match habit {
+            Some(habit) => self.machine.note_driver(habit == Habit::NeedsLateRollback),
+            None => self.machine.follow_driver(host, statement),
+        }
     }
 
     /// Stops any work in a transaction that has asked for the lock and lost it to another.
     pub fn stop_if_lock_is_lost(&mut self, statement: Statement<'_>) -> Option<Recovery> {
+        self.follow_application(&self.host?, statement);
         if !self.connection.has_reservation() {
             self.lock_confirmed = Instant::now();
             return None;

@@ -23,7 +23,6 @@ use crate::hearing::Hearing;
 use crate::host::Host;
 use crate::leftover::Leftover;
 use crate::locking::{Beginnings, Named};
-use crate::runtime::Habit;
 use crate::rerun::Rerun;
 use crate::tracker::{DryRuns, StatementAccounts};
 use crate::writers::WriterRule;
@@ -109,10 +108,6 @@ pub struct Database {
     /// What the open transaction has asked for.
     pub named: Named,
     beginnings: Beginnings,
-    /// That of whoever began the last transaction.
-    habit: Habit,
-    /// Whether that one needs a late `ROLLBACK` after a failure, and has sent none.
-    is_thought_open: bool,
     /// Rises with each transaction that is heard to begin.
     pub transaction: u64,
     /// Whether a package wants to know of any that ends unsaved.
@@ -130,7 +125,7 @@ impl Database {
             writer_rule: WriterRule::new(connection.writers()),
             named: Named::Nothing,
             beginnings: Beginnings::default(),
-habit: Habit::default(), is_thought_open: false, transaction: 0,
+            transaction: 0,
             is_watched: false,
             unsaved_transaction: None,
             connection,

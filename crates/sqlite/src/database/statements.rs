@@ -7,7 +7,6 @@ use super::Database;
 use crate::attached::PADDED;
 use crate::file::Contents;
 use crate::hearing;
-use crate::runtime::Habit;
 use crate::host::{Host, Statement};
 use crate::{ffi, obstacle, purpose};
 
@@ -141,9 +140,6 @@ impl Database {
         if event == Event::Start && host.autocommit() {
             self.named = self.beginnings.hear(statement);
             self.transaction += 1;
-            let habit = statement.sql().filter(|_| statement.begins()).map(Habit::of);
-            self.habit = habit.unwrap_or(self.habit);
-            self.writer_rule.hides_failed_commit = habit == Some(Habit::HidesFailedCommit);
             (self.has_savepoint, self.spares_tables) = (false, false);
             if self.writer_rule.chosen() == Writers::One && !self.machine.is_locked() {
                 self.choose_writers();

@@ -19,7 +19,7 @@ const TAKE = "UPDATE rooms SET taken = 1 * taken + 1";
   const write = () => db.query(TAKE).catch((error) => refusals.push(error.code));
   db.subscribers.push({ beforeTransactionRollback: () => db.query("SELECT * FROM rooms").catch(write) });
   await assert.rejects(db.transaction(lose), { code: "SQLITE_BUSY" });
-  assert.deepStrictEqual(refusals, ["SQLITE_ABORT"]);
+  assert.deepStrictEqual(refusals, ["SQLITE_ABORT_ROLLBACK"]);
   await db.query(TAKE);
   assert.strictEqual(rival.prepare("SELECT taken FROM rooms").pluck().get(), 2);
   await assert.rejects(db.transaction(() => Promise.reject(new Error("not valid"))));
