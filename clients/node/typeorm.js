@@ -2,7 +2,7 @@
 // If two begin or end at once it loses count, and commits nothing more. So this has them begin and end one at a time.
 // It also keeps the count right after a step has failed.
 
-const { afterCommit } = require("./errors");
+const { afterCommit, busy } = require("./errors");
 
 /**
  * @typedef {object} Runner
@@ -31,6 +31,24 @@ const losers = new WeakSet();
  * @type {WeakMap<object, Runner>}
  */
 const unended = new WeakMap();
+/**
+ * Who has begun each level of a connection's transaction, from the outside in.
+ * @type {WeakMap<object, Runner[]>}
+ */
+const levels = new WeakMap();
+/**
+ * Those whose level has been rolled back with one outside it. Nothing of theirs succeeds until they roll back.
+ * @type {WeakSet<Runner>}
+ */
+const undone = new WeakSet();
+const UNDONE = "the transaction began inside another on its connection, and has been rolled back with that";
+
+/** @param {Runner} runner */
+function levelsOf({ driver: { databaseConnection: db }, transactionDepth }) {
+  const known = (levels.get(db) ?? []).slice(0, transactionDepth);
+  levels.set(db, known);
+  return known;
+}
 
 /**
  * Ends that transaction. TypeORM would take each later one for a part of it, and never commit.
@@ -50,12 +68,15 @@ const STEPS = {
   async startTransaction(runner, step) {
     endLost(runner);
     losers.delete(runner);
-    return step().catch((error) => {
+    if (undone.has(runner)) throw busy(UNDONE);
+    await step().catch((error) => {
       runner.isTransactionActive = runner.transactionDepth > 0;
       throw error;
     });
+    levelsOf(runner)[runner.transactionDepth - 1] = runner;
   },
-  commitTransaction(runner, step) {
+  async commitTransaction(runner, step) {
+    if (undone.has(runner)) throw busy(UNDONE);
     const isOutermost = runner.transactionDepth === 1;
     return step().catch((error) => {
       if (isOutermost && runner.transactionDepth === 0) throw afterCommit(error);
@@ -70,8 +91,13 @@ const STEPS = {
   async rollbackTransaction(runner, step) {
     const db = runner.driver.databaseConnection;
     // Whatever transaction is open now is another's.
-    if (losers.delete(runner) && unended.get(db) !== runner) return undefined;
+    if (undone.delete(runner) || (losers.delete(runner) && unended.get(db) !== runner)) return undefined;
     unended.delete(db);
+    // TypeORM would undo the innermost level in place of this one, and tell nobody.
+    const begun = levelsOf(runner);
+    const inner = begun.slice(begun.lastIndexOf(runner) + 1 || begun.length);
+    for (const it of inner) undone.add(it);
+    for (let left = inner.length; left > 0; left--) await step();
     return step().catch((error) => {
       if (!db.inTransaction) unended.set(db, runner), endLost(runner);
       throw error;
@@ -113,7 +139,21 @@ function tellCallersApart(drivers) {
   const { createQueryRunner } = drivers;
   drivers.createQueryRunner = function (...args) {
     const runner = createQueryRunner.apply(this, args);
-    return lastSteps.has(runner.driver.databaseConnection) ? new Proxy(runner, {}) : runner;
+    if (!lastSteps.has(runner.driver.databaseConnection)) return runner;
+    /** @type {unknown} */
+    let manager;
+    /** @type {Runner} */
+    const proxy = new Proxy(runner, {
+      get(_, name) {
+        if (name === "query" && undone.has(proxy)) return () => Promise.reject(busy(UNDONE));
+        return (name === "manager" && manager) || Reflect.get(runner, name);
+      },
+      set(_, name, value) {
+        if (name === "manager") manager = value;
+        return Reflect.set(runner, name, value);
+      },
+    });
+    return proxy;
   };
 }
 

@@ -3,8 +3,8 @@
 which is then saved.
 
 The control rolls back at once. No `retry` is used, against the manual. Breaks atomicity. 5645dc8 has it too. Cause:
-typeorm.js's endIfForgotten ends the loser's transaction, and its late rollbackTransaction() is swallowed only while no other is
-active.
+the rival is kept out by the lock, so the first transaction is still open. The other begins inside it, and TypeORM rolls back the
+innermost level whoever asks.
 """
 
 from lib import js, must, need, shop, verdict

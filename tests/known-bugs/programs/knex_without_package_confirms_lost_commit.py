@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""In a program that does not load our package, Knex's `await trx.commit()` succeeds though the commit has failed.
+"""In a program that does not load our package, Knex's `await trx.commit()` succeeds for a commit that a fault has failed.
 
-The control has the package. Cause: Knex catches the error, and gives it only to `trx.executionPromise`.
+The process is frozen until it has lost the lock. The control has the package.
+Cause: Knex catches the error, and gives it only to `trx.executionPromise`.
 """
 from lib import connect, must, need, serve, verdict, with_node_package
 
@@ -12,7 +13,9 @@ PROGRAM = """
     const knex = require("knex")({ client: "better-sqlite3", connection: { filename }, useNullAsDefault: true });
     knex.transaction().then(async (trx) => {
       await trx.raw("UPDATE t SET n = n * 2");
-      new Database(filename).exec("UPDATE t SET n = n * 3");
+      require("child_process").execFileSync("sh", ["-c", 'kill -STOP $PPID; PAGEFOLD_FILES= sqlite3 "$@"; kill -CONT $PPID', "-",
+        ":memory:", ".load node_modules/pagefold/libpagefold.so", `.open file:${filename}?vfs=pagefold`, ".timeout 60000",
+        "UPDATE t SET n = n * 3"]);
       console.log(await trx.commit().then(() => "confirmed", () => "rejected"));
     }).finally(() => knex.destroy());
 """

@@ -132,6 +132,28 @@ test("TypeORM goes on committing after a failed commit that nobody has rolled ba
   assert.deepEqual(saved, [1]);
 });
 
+for (const hasLost of [true, false]) {
+  test(`TypeORM's late rollback of ${hasLost ? "a lost" : "an open"} transaction leaves another's whole or failed`, async () => {
+    tally.expectedLosses = Number(hasLost);
+    const source = await openTypeORM();
+    const [first, second, own] = [source.createQueryRunner(), source.createQueryRunner(), source.driver.databaseConnection];
+    await first.startTransaction();
+    if (hasLost) own.exec("ROLLBACK").exec("BEGIN TRANSACTION concurrent");
+    sell(own);
+    if (hasLost) await assert.rejects(first.commitTransaction(), pagefold.isBusy);
+    await second.startTransaction();
+    await second.manager.query("INSERT INTO log VALUES (1)");
+    await source.query("SELECT 1");
+    await first.rollbackTransaction();
+    for (const step of [() => second.manager.query("INSERT INTO log VALUES (2)"), () => second.commitTransaction()]) {
+      await (hasLost ? step() : assert.rejects(step(), pagefold.isBusy));
+    }
+    if (!hasLost) await second.rollbackTransaction();
+    await source.transaction((it) => it.query("INSERT INTO log VALUES (3)"));
+    assert.deepEqual([column("SELECT * FROM log"), column("SELECT buyer FROM sales")], hasLost ? [[1, 2, 3], ["rival"]] : [[3], []]);
+  });
+}
+
 test("a late ROLLBACK fails once a write has been saved, and before TypeORM's none is", async () => {
   tally.expectedLosses = 1;
   const loseAndWrite = (on) => {
