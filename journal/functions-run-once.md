@@ -33,3 +33,26 @@ What is lost: a function that waits for another *process* to write its database 
 `inputs.py` and `inputs.js` test the default for each driver. They replace the cases for each kind of input, including those that had been loosened to allow a busy error: now no rival may get in and there is exactly one call.
 The earlier tests of repeats are unchanged, apart from declaring their functions repeatable. Three scripts had their rival commit inside the function, which the lock prevents.
 `login_required_view_has_stale_user` now has it between the decorator and the view, `repeat_misses_nested_items` lets it be kept out and demands the right row, and `local_write_stops_knex_repeat` declares its function.
+
+## What it costs
+
+200 Django processes on one server, with 32 cores and a round trip of 1 ms. The two builds took turns, three times. No run had an error or a violation.
+
+```sh
+scripts/far scripts/bench-orders django --on server --warmup 2 --seconds 4 --ids ordered --through transaction
+```
+
+| orders a second | before | now | now, repeatable |
+| --- | --- | --- | --- |
+| ordered ids | 1,002; 1,113; 1,112 | **35; 37; 37** | 1,294; 1,299; 1,352 |
+| exact ids, the default | 61; 68; 70 | **35; 37; 36** | not run |
+
+## What stays open in the packages and under `run`
+
+- `unseen_look_takes_database_for_new`. The same `run`, in the same folder, is a right program's first start on a new machine. To refuse it once would refuse every start of a container.
+- `job_outside_run_writes_local_file`. None of our code runs there, and a `*` has no end of names. A folder that nobody may write would stop the program's other files, and not root.
+- `second_connection_costs_the_lock`. A cure needs the owner to hand the lock back after a commit. It was not tried.
+- `slow_handler_is_refused` and `transaction_waits_for_its_own_job`. A statement can't await, and a queue's job can't be told from another request. To let either join could lose its write.
+- `reading_command_waits_for_its_threads` and `backup_beside_own_writes_never_ends` were not tried.
+
+The first script of Knex's lost foreign keys no longer reaches its fault, since its two changes of tables no longer lose, with either release's package. With 5645dc8's programs they do lose, and it then fails with that release's package and passes with this one.
