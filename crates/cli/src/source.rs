@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use nix::libc;
 use pagefold_client::Resolved;
-use pagefold_client::note::with_suffix;
+use pagefold_client::note::{is_barred, owner_of_journal, with_suffix};
 use pagefold_format::Shape;
 use pagefold_format::header::{self, Header};
 use rusqlite::{Connection, OpenFlags};
@@ -277,9 +277,10 @@ pub fn open(path: &Path, options: &mut OpenOptions) -> anyhow::Result<File> {
     Ok(file)
 }
 
-/// Whether a database has this part. The folder that `pagefold run` puts in a log's place is none.
+/// Whether a database has this part. The folder or link that `pagefold run` puts in its place is none.
 pub fn is_present(part: &Path) -> anyhow::Result<bool> {
-    Ok(examine(part)?.is_some_and(|it| !it.is_dir()))
+    Ok(examine(part)?.is_some_and(|it| !it.is_dir())
+        && !owner_of_journal(part).is_some_and(|it| is_barred(it) && part == with_suffix(it, "-journal")))
 }
 
 /// A hash of those files that exist, of the ones that have these suffixes to a resolved path.

@@ -141,7 +141,8 @@ pub fn unbar(file: &Path) {
     _ = rustix::fs::unlink(file.with_file_name(end_of_bar(file)));
 }
 
-fn is_barred(file: &Path) -> bool {
+/// Whether it has the link of [`bar`].
+pub fn is_barred(file: &Path) -> bool {
     rustix::fs::readlink(with_suffix(file, "-journal"), [])
         .is_ok_and(|it| it.to_bytes() == end_of_bar(file).as_bytes())
 }

@@ -58,6 +58,7 @@ impl Retiring {
         self.locked.write_all_at(note.as_bytes(), 0)?;
         self.locked.set_len(note.len() as u64)?;
         self.locked.sync_all()?;
+        note::unbar(&self.path);
         for side_file in ALL_SIDE_FILES.map(|suffix| with_suffix(&self.path, suffix)) {
             fs::remove_dir(&side_file).or_else(|_| remove(&side_file))?;
         }
