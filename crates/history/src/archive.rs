@@ -46,6 +46,8 @@ pub type Placement = Arc<dyn Fn(DatabaseId) -> Arc<dyn CommitStore> + Send + Syn
 pub type EveryStore =
     Arc<dyn Fn() -> BoxFuture<'static, Result<Vec<Arc<dyn CommitStore>>, Error>> + Send + Sync>;
 
+type LastRestart = Arc<dyn Fn(DatabaseId) -> BoxFuture<'static, Option<tokio::time::Instant>> + Send + Sync>;
+
 /// How a server keeps history.
 #[derive(Clone)]
 pub struct Options {
@@ -81,6 +83,8 @@ pub struct Options {
     pub locator: Locator,
     /// Whether a commit group's cell was added after this server started, so that it can't find the packs there.
     pub is_out_of_reach: Arc<dyn Fn(u16) -> bool + Send + Sync>,
+    /// When a database's commit store was last found to have restarted whole.
+    pub last_restart: LastRestart,
     /// `None` if there is only one.
     pub every_store: Option<EveryStore>,
     /// For a fork of format 4 or earlier, which has no record of its origins.
@@ -105,6 +109,7 @@ impl Default for Options {
             may_reshape: Arc::new(|| true),
             locator: Locator::default(),
             is_out_of_reach: Arc::new(|_| false),
+            last_restart: Arc::new(|_| Box::pin(async { None })),
             every_store: None,
             logged_fork: Arc::new(|_| Box::pin(async { Ok(None) })),
         }
@@ -327,10 +332,17 @@ impl Archive {
         // The successor of an owner that was at work a moment ago asks the pack store too, but does not wait long for it.
         let mut folder = match &label {
             Some(label) => {
-                let listing = self.checkpoints_to_go_on_from(id, epoch, label);
-                match was_served_lately || sightings.is_informed() {
-                    true => tokio::time::timeout(PROMPT_LISTING, listing).await.unwrap_or(Ok(None))?,
-                    false => listing.await?,
+                let mut listing = std::pin::pin!(self.checkpoints_to_go_on_from(id, epoch, label));
+                let can_do_without = async {
+                    tokio::time::sleep(PROMPT_LISTING).await;
+                    let Some(age) = sightings.age_of_comparison(was_served_lately) else { return false };
+                    let asked = tokio::time::Instant::now();
+                    (self.options.last_restart)(id).await.is_none_or(|restart| asked - restart > age)
+                };
+                tokio::select! {
+                    biased;
+                    listed = &mut listing => listed?,
+                    true = can_do_without => None,
                 }
             }
             None => None,

@@ -25,6 +25,8 @@ pub(crate) struct Sightings {
     listing: JoinSet<Result<Folder, Error>>,
     /// Whether a listing has succeeded since the last break.
     has_listed: bool,
+    /// When the last listing began.
+    asked: Option<Instant>,
     is_fenced: bool,
 }
 
@@ -39,6 +41,7 @@ impl Sightings {
         self.sequence = self.sequence.max(manifest.sequence);
         self.head = self.head.max(versions.head().version);
         if !self.has_listed && self.listing.is_empty() {
+            self.asked = self.last_look;
             // As for any owner but the first.
             self.listing.spawn(async move { archive.list_for_owner(id, Epoch(2), &manifest).await });
         }
@@ -59,6 +62,12 @@ impl Sightings {
     /// Whether it knows how far the pack store has got.
     pub fn is_informed(&self) -> bool {
         self.has_listed && self.is_unbroken()
+    }
+
+    /// How long ago at most the two stores were known to agree, by its own listing or by an owner that it has seen at work.
+    pub fn age_of_comparison(&self, was_served_lately: bool) -> Option<Duration> {
+        let own = self.asked.filter(|_| self.is_informed()).map(|at| at.elapsed());
+        own.or(was_served_lately.then_some(4 * LONGEST_GAP))
     }
 
     /// Whether it has seen the database get further than `versions`, or a recovery take it over.

@@ -21,6 +21,9 @@ impl Node {
     /// The database with this name. One that is being dropped has none.
     pub async fn look_up(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
         let Some(listing) = key(&self.groups.first(), name.as_str()).get().await? else { return Ok(None) };
+        if let Some(marked) = self.marked.get() {
+            marked.unless_strange(0).await?;
+        }
         if self.owner(listing.id).is_some() {
             return Ok(Some(listing.id));
         }

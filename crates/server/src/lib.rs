@@ -48,6 +48,7 @@ mod refusal;
 mod region;
 mod reply;
 mod request;
+mod restarts;
 mod retirement;
 mod seeding;
 mod server;

@@ -74,6 +74,8 @@ pub struct Marked {
     sole_use: Option<Arc<SoleUse>>,
     /// The last for each group.
     findings: Mutex<BTreeMap<u16, Finding>>,
+    /// The id that each group's etcd had when its mark was last found.
+    etcd_ids: Mutex<BTreeMap<u16, u64>>,
     checks: SingleFlight<u16, Result<Finding, PackError>>,
     /// The pairs of marks beside which this server has seen to the reminders.
     reminded: Mutex<BTreeSet<(String, String)>>,
@@ -92,6 +94,7 @@ impl Marked {
             home,
             sole_use,
             findings: Mutex::default(),
+            etcd_ids: Mutex::default(),
             checks: SingleFlight::default(),
             reminded: Mutex::default(),
         })
@@ -187,6 +190,22 @@ impl Marked {
             }
             sleep(sole_use::LISTEN_EVERY).await;
         }
+    }
+
+    /// Fails if a group's URLs have come to lead to an etcd whose mark is not here. That is another cluster's.
+    pub async fn unless_strange(&self, number: u16) -> Result<(), Refusal> {
+        while self.has_new_etcd(number) {
+            let mark = self.check(number).await.and_then(Finding::mark);
+            mark.map_err(|error| {
+                Refusal::Later(format!("--etcd leads to another group than it did, and {error}"))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn has_new_etcd(&self, number: u16) -> bool {
+        let known = self.etcd_ids.lock().get(&number).copied();
+        known.is_some() && known != self.groups.numbered(number).and_then(|it| it.store.group_id())
     }
 
     /// Fails if any cell was last found to be a wrong one.
@@ -343,6 +362,8 @@ impl Marked {
         let own = id.and_then(|id| self.groups.known(id)).map_or(self.home, |group| group.number);
         let findings = self.findings.lock();
         let in_cell = findings.iter().filter(|(it, _)| self.cell_of_group(**it) == self.cell_of_group(own));
+        let in_cell = in_cell
+            .filter(|(it, finding)| !matches!(finding, Finding::Present(_)) || !self.has_new_etcd(**it));
         let worst = in_cell.min_by_key(|(_, finding)| matches!(finding, Finding::Present(_)));
         worst.map_or((own, None), |(number, finding)| (*number, Some(finding.clone())))
     }
@@ -430,7 +451,11 @@ impl Marked {
 
     async fn check(&self, number: u16) -> Result<Finding, PackError> {
         let check = async {
-            let finding = self.find(&self.groups.numbered(number).expect("no group is forgotten")).await?;
+            let group = self.groups.numbered(number).expect("no group is forgotten");
+            let (asked, finding) = (group.store.group_id(), self.find(&group).await?);
+            if let (Finding::Present(_), Some(id)) = (&finding, asked.or(group.store.group_id())) {
+                self.etcd_ids.lock().insert(number, id);
+            }
             let last = self.findings.lock().insert(number, finding.clone());
             if let (Err(error), None | Some(Finding::Present(_))) = (finding.clone().mark(), last) {
                 tracing::error!(%error, "stores no packs");

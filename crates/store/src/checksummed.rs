@@ -152,6 +152,10 @@ impl Checksummed {
 
 #[async_trait]
 impl CommitStore for Checksummed {
+    fn group_id(&self) -> Option<u64> {
+        self.inner.group_id()
+    }
+
     fn is_exclusive(&self) -> bool {
         self.inner.is_exclusive()
     }

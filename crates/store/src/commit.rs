@@ -127,6 +127,11 @@ pub trait CommitStore: Send + Sync + 'static {
         Box::pin(stream::empty())
     }
 
+    /// The id of the group of replicas that its addresses last led to, if it is replicated and one has answered.
+    fn group_id(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether only one process at a time can have it open, so that any other that has written to it has ended.
     fn is_exclusive(&self) -> bool {
         false

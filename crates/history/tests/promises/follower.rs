@@ -273,3 +273,22 @@ async fn a_follower_drops_what_it_has_read_of_a_history_that_the_store_has_lost(
         db.check_window().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_waits_for_a_slow_pack_store_if_the_commit_store_has_restarted() {
+    let mut world = World::new();
+    world.options.last_restart = Arc::new(|_| Box::pin(async { Some(tokio::time::Instant::now()) }));
+    let (mut db, server) = (checkpoints::create(&world).await, world.server());
+    db.load(10).await;
+    let mut follower = Follower::new(&server, db.id);
+    warm(&mut follower).await;
+    let copy = copy_commit_store(&world).await;
+    db.edit([2]).await;
+    db.history.fold().await.unwrap();
+    db.history.checkpoint().await.unwrap();
+    db.history.close();
+    put_back(&world, copy).await;
+    world.stores.lists_slowly.store(true, SeqCst);
+    let outcome = server.take_over_from(follower, Some(checkpoints::label())).await.map(drop);
+    assert!(matches!(&outcome, Err(Error::Damaged(why)) if why.contains("gone back")), "{outcome:?}");
+}

@@ -51,6 +51,7 @@ pub struct Stores {
     pub commits: Memory,
     pub packs: Objects,
     pub packs_down: AtomicBool,
+    pub lists_slowly: AtomicBool,
     /// Each of the first three groups has a cell, and only the first of those works. This counts the others' puts.
     pub hung_puts: AtomicU64,
     /// The change that takes this to zero is made but reported as failed. Later ones just fail.
@@ -171,6 +172,9 @@ impl PackStore for Stores {
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
         self.lists.fetch_add(1, SeqCst);
+        if self.lists_slowly.load(SeqCst) {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
         self.delayed(self.reach_packs()?.list(folder)).await
     }
 
@@ -221,6 +225,7 @@ impl World {
             commits: Memory::default(),
             packs: Objects::memory(),
             packs_down: false.into(),
+            lists_slowly: false.into(),
             hung_puts: 0.into(),
             changes_left: i64::MAX.into(),
             requests: 0.into(),

@@ -40,6 +40,7 @@ use crate::ownership::{
 };
 use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
 use crate::region::Region;
+use crate::restarts::Restarts;
 use crate::seeding::Seeder;
 use crate::tenant::Tenants;
 use crate::trusted_clock::Clocks;
@@ -80,6 +81,7 @@ pub struct Node {
     pub standbys: Arc<Standbys>,
     /// Its pack store, if that is checked for being the cluster's.
     pub marked: Arc<OnceLock<Arc<Marked>>>,
+    restarts: Arc<Restarts>,
     pub examiner: OnceLock<Examiner>,
     gaps: Gaps,
     oldest_running: OldestRunning,
@@ -109,7 +111,14 @@ impl Node {
         let logged_fork =
             Actions::new(groups.clone(), packs.clone(), options.clock.clone()).into_logged_fork();
         let (upgrade, known, may_reshape) = (groups.upgrade(), groups.clone(), options.may_reshape.clone());
+        let restarts = Arc::<Restarts>::default();
+        let (watched, restarted) = (restarts.clone(), groups.clone());
+        let last_restart = move |id| {
+            let (restarts, group) = (watched.clone(), restarted.known(id));
+            async move { restarts.last(&*group?).await }.boxed()
+        };
         let options = Options {
+            last_restart: Arc::new(last_restart),
             every_store: Some(Arc::new(move || Box::pin(every_store()))),
             is_out_of_reach: Arc::new(move |group| {
                 known.numbered(group).is_none() && known.numbers().contains(&group)
@@ -167,6 +176,7 @@ impl Node {
             calls: Calls::default(),
             acquired: Acquired::default(),
             marked,
+            restarts,
             examiner: OnceLock::new(),
             gaps: Gaps::default(),
             oldest_running: OldestRunning::default(),
@@ -245,6 +255,10 @@ impl Node {
         let Self { groups, owners, archive, clock, .. } = &*self;
         let (upgrader, watermarks) =
             (self.upgrader(), Watermarks { groups, owners, archive, clock: &**clock });
+        let may_take_over_in = || {
+            let followed = self.standbys.follows().into_iter().filter_map(|(id, _)| groups.known(id));
+            followed.chain([self.members.home.clone()]).collect()
+        };
         let chores = [
             ("upgrade", upgrader.keep_trying().boxed()),
             ("action_log", self.actions.keep_archiving().boxed()),
@@ -270,6 +284,7 @@ impl Node {
             ("recoveries", keep_listening(groups, archive, owners).boxed()),
             ("region", self.region.keep_watching(&self.members.home).boxed()),
             ("ties", self.keep_ties_stored().boxed()),
+            ("restarts", self.restarts.keep_watching(may_take_over_in).boxed()),
             ("contact", self.keep_contact().boxed()),
             ("suspensions", self.keep_to_suspensions().boxed()),
             ("space", self.keep_sampling_space().boxed()),

@@ -115,6 +115,10 @@ impl CommitStore for Joined {
         self.store.scan_replicas(range, limit, with_values)
     }
 
+    fn group_id(&self) -> Option<u64> {
+        self.store.group_id()
+    }
+
     fn is_exclusive(&self) -> bool {
         self.store.is_exclusive()
     }

@@ -50,6 +50,10 @@ impl Kinship {
         Err(format!("etcd at {} is not of the group that most of the listed URLs lead to", channel.address))
     }
 
+    pub fn ours(&self) -> Option<u64> {
+        self.known.lock().ours
+    }
+
     pub fn is_ours(&self, header: Option<&ResponseHeader>) -> bool {
         header.is_some_and(|it| self.known.lock().ours == Some(it.cluster_id))
     }

@@ -218,6 +218,10 @@ impl CommitStore for Etcd {
         Ok(members.into_iter().filter(|it| !it.is_learner).map(|it| it.client_urls).collect())
     }
 
+    fn group_id(&self) -> Option<u64> {
+        self.leader.kinship().ours()
+    }
+
     fn check_room(&self) -> Result<(), StoreError> {
         self.room.as_ref().map_or(Ok(()), |room| room.check())
     }
