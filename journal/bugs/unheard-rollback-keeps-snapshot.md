@@ -6,7 +6,7 @@
 
 **Cause.** SQLite keeps its lock for the R-tree's blob, and answered from its cache.
 
-**Fix.** Beside a temporary R-tree, a transaction that has only read has SQLite ask before it uses any page. If statements have gone unheard by then, it is busy once. SQLite never asks for page 1, so a statement that needs nothing else still reads the past.
+**Fix.** Beside a temporary R-tree, a transaction that has only read has SQLite ask before it uses any page. If statements have gone unheard by then, it is busy once. SQLite never asks for page 1, so a statement that needs nothing else still read the past, until [the tripwire](statements-go-unheard.md).
 
 At first any R-tree counted, once another database was open. But `integrity_check` opens `temp`, and a program that sets its callback before each statement was then busy for ever.
 

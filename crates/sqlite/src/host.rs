@@ -18,7 +18,7 @@ use crate::database::Database;
 use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
-use crate::{exclusive, ffi, file, running, trace, values};
+use crate::{exclusive, ffi, file, running, trace, tripwire, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
@@ -54,9 +54,9 @@ pub struct Schema<'a> {
 }
 
 impl Host {
-    /// `db` is the argument of `SQLITE_FCNTL_PDB` on `file`, which must outlive the result.
+    /// `db` is the argument of `SQLITE_FCNTL_PDB` on `file`, which must outlive the result. This arms the tripwire.
     pub unsafe fn new(api: Api, db: *const *mut ffi::Db, file: *mut ffi::File) -> Option<Self> {
-        (!db.is_null()).then_some(Self { api, db, file })
+        (!db.is_null()).then_some(Self { api, db, file }).inspect(Self::arm_tripwire)
     }
 
     fn db(&self) -> *mut ffi::Db {
@@ -127,7 +127,19 @@ impl Host {
         unsafe { trace::listen_again(self.api, self.db(), self) }.is_some()
     }
 
-    /// Whether that can be done with this SQLite.
+    /// Has each step look whether that is needed, if it can.
+    pub fn arm_tripwire(&self) {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { tripwire::arm(self.api, self.db()) }
+    }
+
+    /// Whether each step does.
+    pub fn has_tripwire(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { tripwire::is_armed(self.api, self.db()) }
+    }
+
+    /// Whether our callback can be put in front with this SQLite.
     pub fn can_listen_again(&self) -> bool {
         Internals::of(self.api).trace_hook().is_some()
     }
@@ -135,6 +147,12 @@ impl Host {
     /// The same, once we have looked for a way even in a process that otherwise keeps out of SQLite's memory.
     pub fn learn_to_listen_again(&self) -> bool {
         Internals::of(self.api).prove_trace_hook(self.api)
+    }
+
+    /// Whether its statements are known to be heard.
+    pub fn is_heard(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { trace::is_heard(self.api, self.db()) }
     }
 
     /// Whether its statements go unheard, if that can be learned.
@@ -484,11 +502,13 @@ impl Statements for Host {
         self.recipe_of(self.only_running()?)
     }
 
-    fn refit(&self, from: Shape, to: Shape) -> bool {
-        // Inside a transaction, or in a check that is under way, the application may have measured the file.
-        let is_due = self.autocommit()
-            && self.running().any(Statement::is_waiting_query)
-            && self.running().all(|it| it.sql().is_some() && !it.has_verb(&["pragma", "begin"]));
+    fn refit(&self, from: Shape, to: Shape, is_padded: bool) -> bool {
+        // Inside a transaction, or in a check that is under way, the application may have measured a file with no padding.
+        let is_unmeasured = is_padded
+            || self.autocommit()
+                && self.running().any(Statement::is_waiting_query)
+                && self.running().all(|it| !it.has_verb(&["pragma", "begin"]));
+        let is_due = is_unmeasured && !self.is_loading_schema();
         let pager = (is_due && self.index() == Some(0)).then(|| self.pager()).flatten();
         // SAFETY: it is the main database's, and SQLite holds the connection's mutex.
         let is_done = pager.is_some_and(|pager| unsafe { pager.change_shape(self.db(), from, to) });

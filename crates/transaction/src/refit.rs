@@ -1,6 +1,8 @@
 //! Taking the lock at a version of another length or free list, for a write beside a cursor that has kept an old snapshot.
+//! A padded view loses its padding in the same way, since the holder of the lock has no use for it.
 //!
-//! Each `tell` gives SQLite the second shape for the first, and has it forget all pages that no cursor holds. It says whether it has.
+//! Each `tell` gives SQLite the second shape for the first, which is padded or not, and has it forget all pages that no cursor holds.
+//! It says whether it has.
 
 use pagefold_format::{PageSet, Shape};
 use pagefold_protocol::transaction::{Position, Snapshot};
@@ -9,14 +11,14 @@ use crate::file::{FileState, RowReads};
 use crate::{Context, Error, Transaction, View};
 
 impl Transaction {
-    /// Whether it has only read an exact view, and a request for the lock can name all that it has read.
-    pub fn can_refit(&self, tell: impl FnOnce(Shape, Shape) -> bool) -> bool {
+    /// Whether it has only read, and a request for the lock can name all that it has read.
+    pub fn can_refit(&self, tell: impl FnOnce(Shape, Shape, bool) -> bool) -> bool {
         let file = &self.file;
-        file.view.is_exact()
+        (file.view.is_exact() || file.can_move && self.rows().is_none())
             && !self.is_post_commit()
             && file.written_count() == 0
             && self.rows().is_none_or(|it| !it.has_begun() && it.is_at_rest() && it.anchors(file).is_empty())
-            && tell(file.view.shape(), file.view.shape())
+            && tell(file.view.shape(), file.view.shape(), !file.view.is_exact())
     }
 
     /// What such a one tells the owner in that request.
@@ -33,17 +35,20 @@ impl Transaction {
     pub fn refit(
         &mut self,
         snapshot: Snapshot,
-        tell: impl FnOnce(Shape, Shape) -> bool,
+        tell: impl FnOnce(Shape, Shape, bool) -> bool,
     ) -> Result<(), Error> {
         let reads = self.file.reads_in_use();
-        let FileState { view, read_set, write_set, .. } = &mut self.file;
-        if snapshot.shape.page_size != view.shape().page_size || !tell(view.shape(), snapshot.shape) {
+        let FileState { view, read_set, write_set, can_move, .. } = &mut self.file;
+        if snapshot.shape.page_size != view.shape().page_size
+            || !tell(view.shape(), snapshot.shape, !view.is_exact())
+        {
             return Err(Error::overtaken());
         }
         let freed = read_set.reads() - &reads;
         read_set.keep(reads, &freed);
         *view = View::exact(snapshot.shape, view.change_counter());
         write_set.take(view.shape());
+        *can_move = false;
         Ok(())
     }
 

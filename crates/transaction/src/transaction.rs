@@ -91,6 +91,11 @@ impl Idle {
         self.is_view_of(start.snapshot) && start.is_reader && !self.was_writing
     }
 
+    /// SQLite has forgotten all of its pages, though it may go on with the view.
+    pub fn forget_reads(&mut self) {
+        self.reads.clear();
+    }
+
     fn is_view_of(&self, snapshot: Snapshot) -> bool {
         snapshot == self.snapshot
             && self.view.is_exact()

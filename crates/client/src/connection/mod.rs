@@ -8,7 +8,7 @@ mod statements;
 use std::time::Duration;
 
 use pagefold_format::header::Header;
-use pagefold_format::{DatabaseId, Epoch, Label, Timestamp, Version};
+use pagefold_format::{DatabaseId, Epoch, Label, PageSize, Timestamp, Version};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_transaction::{FileState, Idle, Plan, RowTransaction, Start, Transaction};
@@ -241,6 +241,14 @@ impl Connection {
         self.deactivate();
     }
 
+    /// Tells, between two transactions, that nothing is kept of what the last has read.
+    pub fn forget_reads(&mut self) {
+        if let State::Idle(idle, _) = &mut self.state {
+            idle.forget_reads();
+            self.session.predictor = Default::default();
+        }
+    }
+
     /// The file's length, as this transaction sees it.
     pub fn size(&self) -> u64 {
         match &self.state {
@@ -448,6 +456,11 @@ impl Connection {
     /// How many pages that version has.
     pub fn page_count(&self) -> u32 {
         self.latest().shape.page_count
+    }
+
+    /// How large they are.
+    pub fn page_size(&self) -> PageSize {
+        self.latest().shape.page_size
     }
 
     /// How many of those are free.

@@ -47,8 +47,8 @@ pub trait Statements: Send {
     /// What it takes to build its index for other rows, if it is such a statement.
     fn index_recipe(&self) -> Option<pagefold_transaction::IndexRecipe>;
     /// Has SQLite take the file for one of another length and free list, and forget every page that no cursor holds. Says whether
-    /// it has, which it does only as a write begins outside a transaction and beside a cursor.
-    fn refit(&self, from: pagefold_format::Shape, to: pagefold_format::Shape) -> bool;
+    /// it has, which it does only if the file `is_padded`, or as a write begins outside a transaction and beside a cursor.
+    fn refit(&self, from: pagefold_format::Shape, to: pagefold_format::Shape, is_padded: bool) -> bool;
 }
 
 /// What a process has learned, by fingerprint. It serves every database: a fleet's have the same roots, and

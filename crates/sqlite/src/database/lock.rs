@@ -262,7 +262,9 @@ impl Database {
         }
         self.machine.check()?;
         self.connection.renew_lock_until(None);
-        self.connection.make_exclusive(false, &mut self.waiter)
+        let taken = self.connection.make_exclusive(false, &mut self.waiter);
+        self.mailbox.set_padded(self.connection.is_padded());
+        taken
     }
 
     /// Makes the transaction a writer, under the lock if it must be. Says whether that is because it could not report a conflict.
@@ -292,10 +294,11 @@ impl Database {
                 false if is_asked_for => self.connection.insist_on_lock(),
                 false => {}
             }
-        } else if self.connection.can_refit() {
+        } else if !self.connection.is_padded() && self.connection.can_refit() {
             // Only a commit that directly follows its snapshot lets the cursor beside it go on to another write.
             self.connection.make_exclusive(false, &mut self.waiter)?;
         }
+        self.mailbox.set_padded(self.connection.is_padded());
         self.connection.begin_write().map(|()| needs_lock)
     }
 
@@ -379,12 +382,13 @@ impl Database {
             // The next use of a page then comes to the file, even if SQLite can't be made to call for those in its cache.
             host.filter(|host| host.running().nth(1).is_some()).inspect(Host::release_memory);
         }
-        if level == ffi::LOCK_NONE && !self.connection.is_cache_worth_keeping() {
-            host.filter(|host| host.others().next().is_none()).inspect(Host::release_memory);
-        }
+        let has_emptied_cache = level == ffi::LOCK_NONE && self.empty_cache_at_end();
         match level {
             ffi::LOCK_NONE => self.connection.end(),
             _ => self.connection.rollback(),
+        }
+        if has_emptied_cache {
+            self.connection.forget_reads();
         }
         if let Some(host) = self.host.filter(|_| level != ffi::LOCK_NONE) {
             self.leftover.note_write_end(&host, self.machine.stepping());
@@ -394,6 +398,21 @@ impl Database {
         self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
+    }
+
+    /// Has SQLite forget its pages as a transaction ends, where that is due. Says whether nothing of them is known to be left.
+    ///
+    /// The next transaction is not told which pages SQLite takes from its cache, and so would depend on them all. Any query may
+    /// turn out to be a loop that writes.
+    fn empty_cache_at_end(&self) -> bool {
+        let Some(host) = self.host.filter(|host| host.others().next().is_none()) else { return false };
+        let may_loop =
+            !self.connection.is_read_only() && !self.may_keep_by_version && host.obstacle().is_none();
+        if may_loop || !self.connection.is_cache_worth_keeping() {
+            host.release_memory();
+        }
+        // An empty cache counts one page as scratch space.
+        may_loop && (host.cache_size() as usize) < 2 * self.connection.page_size().bytes()
     }
 
     /// Whether a write here would join one to another Pagefold database, whose commit can't report that this is refused.

@@ -58,6 +58,10 @@ pub struct Database {
     pub page_limit: Option<u64>,
     /// Whether one of the [`MEASURES`] has been prepared, and may not have been finalized.
     pub may_have_measure: bool,
+    /// Whether `data_version` has been asked for. A full-text index keeps what it has read for as long as that stays the same.
+    pub may_keep_by_version: bool,
+    /// Whether the tripwire has found a step unheard, and could not mend that.
+    has_missed_step: bool,
     hearing: Hearing,
     mailbox: Mailbox,
     /// The `COMMIT` that has begun with this database still empty, beside another of Pagefold's.
@@ -142,6 +146,8 @@ impl Database {
             leftover: Leftover::default(),
             page_limit: None,
             may_have_measure: false,
+            may_keep_by_version: false,
+            has_missed_step: false,
             hearing: Hearing::default(),
             mailbox: Mailbox::default(),
             blank_at: None,

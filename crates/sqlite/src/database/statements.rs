@@ -27,11 +27,23 @@ impl Database {
         }
     }
 
+    /// The tripwire has found a step that is unheard, or that may be a blob's. SQLite traces none that misses its row.
+    pub fn note_step(&mut self, has_blob: bool) {
+        self.listen_again();
+        self.has_missed_step |= self.host.is_some_and(|host| !host.is_heard());
+        if has_blob && self.machine.tracker.has_run() {
+            self.note_unwatched_use();
+        }
+    }
+
     /// Statements may have gone unheard. If they set `locking_mode=EXCLUSIVE`, ended the transaction and set the mode back,
     /// nothing would show that SQLite has kept its snapshot. The end of a write always comes to the file.
     fn note_unheard_spell(&mut self) {
         self.host.inspect(|host| self.machine.note_unheard_spell(host));
-        if let Some(host) = self.host.filter(|_| self.machine.is_locked() && !self.machine.is_writing()) {
+        let has_missed_step = std::mem::take(&mut self.has_missed_step);
+        if let Some(host) = self.host.filter(|_| self.machine.is_locked() && !self.machine.is_writing())
+            && (has_missed_step || !host.has_tripwire())
+        {
             self.leftover.note_unheard_spell(&host);
         }
         self.follow_check();
@@ -137,6 +149,7 @@ impl Database {
     /// Takes the news of a statement. What is returned comes back to the file, and so is for the caller to do.
     pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
+        host.arm_tripwire();
         if event == Event::Start && host.autocommit() {
             self.named = self.beginnings.hear(statement);
             self.transaction += 1;

@@ -5,6 +5,7 @@
 use std::ffi::c_void;
 use std::ptr::{null, null_mut};
 
+use super::progress;
 use crate::ffi;
 use crate::query::Scratch;
 
@@ -14,6 +15,7 @@ pub struct Places {
     pub update: usize,
     pub wal: Option<usize>,
     progress: Option<usize>,
+    pub tripwire: Option<progress::Place>,
     profile: Option<usize>,
     commit_and_rollback: [usize; 2],
 }
@@ -25,7 +27,7 @@ impl Places {
         let marks = [0, 1, 2, 3, 4, 5].map(|at| (&raw const MARKS[at]).cast::<c_void>());
         // SAFETY: the hooks are removed before anything could call them. Nothing outside the connection's own allocation
         // is read, and SQLite has zeroed all of that.
-        let [update, wal, progress, profile, commit, rollback] = unsafe {
+        let ([update, wal, progress, profile, commit, rollback], tripwire) = unsafe {
             let set = |[update, wal, progress, profile, commit, rollback]: [*const c_void; 6]| {
                 api.update_hook(db, update, null_mut());
                 api.wal_hook(db, wal, null_mut());
@@ -37,10 +39,18 @@ impl Places {
             set(marks);
             let words = api.msize(db) as usize / size_of::<usize>();
             let places = marks.map(|mark| (0..words).find(|at| word(db, *at) == mark.addr()));
+            let tripwire = places[2].and_then(|word| progress::Place::prove(db, word));
             set([null(); 6]);
-            places
+            (places, tripwire)
         };
-        Some(Self { update: update?, wal, progress, profile, commit_and_rollback: [commit?, rollback?] })
+        Some(Self {
+            update: update?,
+            wal,
+            progress,
+            tripwire,
+            profile,
+            commit_and_rollback: [commit?, rollback?],
+        })
     }
 
     /// The contract is that of [`Places::has_hook`].
@@ -51,8 +61,9 @@ impl Places {
 
     /// The connection must be of the SQLite in which this was found, and the caller must hold its mutex.
     pub unsafe fn has_hook(self, db: *mut ffi::Db) -> bool {
+        let is_theirs = |hook| hook != 0 && !progress::Place::is_ours(hook);
         // SAFETY: all connections of one SQLite have one layout.
-        [Some(self.update), self.progress].into_iter().flatten().any(|at| unsafe { word(db, at) != 0 })
+        [Some(self.update), self.progress].into_iter().flatten().any(|at| is_theirs(unsafe { word(db, at) }))
     }
 
     /// The same for a commit hook or a rollback hook.

@@ -11,6 +11,7 @@
 //! - Whether a connection has an update hook or a progress handler (`hooks`), or a pre-update hook (`preupdate`).
 //! - How many of its statements are running (`activity`), without a look at each that is prepared.
 //! - A getter for a connection's trace callback (`trace_hook`).
+//! - A progress handler that is called in each step, and leaves the application's alone (`progress`).
 //! - Ways to fail a statement as it starts, and to keep `BEGIN IMMEDIATE` from `temp` (`program`).
 //! - A way to fail a `COMMIT` that comes to no file and to no callback (`violations`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
@@ -27,6 +28,7 @@ mod length;
 mod pager;
 mod preupdate;
 mod program;
+mod progress;
 mod proof;
 mod releases;
 mod structs;
@@ -135,6 +137,29 @@ impl Internals {
             }
     }
 
+    /// Where a connection has its progress handler, if that is known.
+    pub fn progress(&self) -> Option<progress::Place> {
+        self.hooks?.tripwire
+    }
+
+    /// The SQLite of a connection that has our progress handler. The caller must hold its mutex.
+    pub unsafe fn by_progress_handler(db: *mut ffi::Db) -> Option<(Api, progress::Place)> {
+        let mut all = std::iter::successors(FIRST.get(), |it| it.next.get());
+        // SAFETY: the caller's promise, and a table lives as long as its SQLite.
+        all.find_map(|it| unsafe {
+            let place = it.progress().filter(|place| place.has_ours(db))?;
+            Some((Api::new(std::ptr::with_exposed_provenance(it.sqlite))?, place))
+        })
+    }
+
+    /// The last of a connection's statements to have been prepared, if that can be told. The caller must hold its mutex.
+    pub unsafe fn newest_statement(&self, db: *mut ffi::Db) -> Option<*mut ffi::Stmt> {
+        self.layout.as_ref()?;
+        // SAFETY: a layout proves this field.
+        let newest = unsafe { (*db.cast::<structs::Connection>()).newest_statement };
+        (!newest.is_null()).then_some(newest.cast_mut().cast())
+    }
+
     pub fn has_counters(&self) -> bool {
         self.counters.is_some()
     }
@@ -210,7 +235,7 @@ impl Internals {
         let hooks = scratch.as_ref().and_then(hooks::Places::find);
         let layout = scratch.as_ref().filter(|_| is_certified).and_then(proof::prove);
         Self {
-            sqlite: api.as_ptr().addr(),
+            sqlite: api.as_ptr().expose_provenance(),
             activity: scratch.as_ref().and_then(activity::Place::find),
             counters,
             hooks,

@@ -1,0 +1,24 @@
+# Statements went unheard after a new trace callback
+
+**Found by** independent tests of the extension, over several releases.
+
+**How it showed.** `BEGIN TRANSACTION readonly` saved a write, and a plain `BEGIN` inherited that name. `PRAGMA user_version` read the past, after `locking_mode=EXCLUSIVE` or a failed
+write to a temporary R-tree. Beside such an R-tree a reader was busy each time. And a writable blob that found no row was not validated, if the application had reset SQLite's counts.
+
+**Cause.** We learned that our callback had been replaced only at the next call to a file, and many statements make none. A blob that misses its row is never traced.
+
+**Fix.** A connection with no progress handler gets ours (`sqlite/tripwire.rs`). SQLite calls that in every step, at the jump from a statement's prologue to its body. It puts the relay in place
+there, so the statement's name is read and its end is heard. It also sees each blob being opened. It is called twice in a step, and not for each instruction, since it changes its own interval.
+
+[Earlier](../two-modes.md) a progress handler was turned down because it would take the application's. This one is set only where there is none, and gives way to any that is set.
+
+A first plan armed it as a statement ended and removed it at the next start, which costs nothing for a row. That would have missed a callback that is set beside an open cursor.
+
+**Still open.** With a progress handler of its own, in plain mode, or in a build with none, a connection is as it was (`loops/unheard_beside_progress_handler`). SQLite has no third hook that each statement passes.
+To relay the application's handler too, we would have to count its instructions for it. A reset runs no instruction, so `client/interrupted_reset_loses_transaction` stays.
+So does `client/retraced_returning_holds_up_writers`: that statement has its snapshot before the handler is called, too late for a dry run.
+
+**Test.** `client/finalized_begin_loses_name`, `unheard_exclusive_mode_keeps_header`, `unheard_rollback_keeps_snapshot`, `reset_counts_hide_blob`, `loops/plain_begin_inherits_name` and
+`reader_beside_temporary_r_tree_is_busy`. Each fails without the fix. `a_snapshot_that_is_kept_unseen_gives_no_row_and_lasts_one_statement` now removes the handler, to reach what it tests.
+
+**Cost.** Two short calls for each step. Fetching 10,000 rows in Python took 4.8 to 8.0 ms with it and 4.9 to 8.1 without, in debug builds on a busy machine, so that was too noisy to show it.
