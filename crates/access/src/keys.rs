@@ -1,6 +1,6 @@
 //! Making tokens and checking them. Keys are lines of text, each with a prefix that says what it is, or PEM.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -170,9 +170,38 @@ pub struct Keyring {
     keys: Vec<TrustedKey>,
     /// The lines that [`revocation`] has made.
     revoked: HashSet<String>,
+    is_outdated: bool,
+}
+
+/// What servers tell each other of their keyrings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct KeyringSummary {
+    /// A hash of the keys and the revocations, whatever their order.
+    pub hash: [u8; 8],
+    /// Whether it revokes any token.
+    pub has_revocations: bool,
+    /// Whether its file has changed since, and can't be used.
+    pub is_outdated: bool,
 }
 
 impl Keyring {
+    /// Notes that it stands in for a later one which can't be used.
+    pub fn set_outdated(&mut self) {
+        self.is_outdated = true;
+    }
+
+    /// Its summary.
+    pub fn summary(&self) -> KeyringSummary {
+        let keys = self.keys.iter().map(|key| BASE64.encode(&key.0));
+        let lines = Vec::from_iter(BTreeSet::from_iter(keys.chain(self.revoked.iter().cloned())));
+        let hash = digest(&SHA256, lines.join("\n").as_bytes());
+        KeyringSummary {
+            hash: *hash.as_ref().first_chunk().expect("a hash has 32 bytes"),
+            has_revocations: !self.revoked.is_empty(),
+            is_outdated: self.is_outdated,
+        }
+    }
+
     /// What a token grants, if its time has begun. The caller holds its end against the clock, at every use.
     pub fn verify(&self, token: &str) -> Result<Grant, BadToken> {
         let header = (token.len() <= MAX_TOKEN_BYTES).then(|| jsonwebtoken::decode_header(token).ok());
@@ -226,7 +255,7 @@ impl FromStr for Keyring {
                 keys.push(TrustedKey::from_pem(&std::mem::take(&mut pem)).ok_or(NO_PUBLIC)?);
             }
         }
-        if pem.is_empty() { Ok(Self { keys, revoked }) } else { Err(NO_PUBLIC) }
+        if pem.is_empty() { Ok(Self { keys, revoked, is_outdated: false }) } else { Err(NO_PUBLIC) }
     }
 }
 

@@ -10,4 +10,4 @@ pub mod tls;
 
 pub use authorities::Authorities;
 pub use grant::{Access, Grant, Quota, Scope};
-pub use keys::{BadKey, BadToken, Keyring, PublicKey, SigningKey, revocation};
+pub use keys::{BadKey, BadToken, Keyring, KeyringSummary, PublicKey, SigningKey, revocation};

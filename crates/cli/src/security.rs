@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use pagefold_access::Keyring;
 use pagefold_access::tls::Identity;
 use pagefold_server::{Limits, Security};
 use tokio::sync::watch;
@@ -37,6 +38,11 @@ pub struct Options {
     /// Allow listening beyond this machine without both TLS and tokens
     #[arg(long, env = "PAGEFOLD_INSECURE", value_parser = clap::builder::FalseyValueParser::new())]
     pub insecure: bool,
+    // Keeps names in dashboards. Off because the metrics port asks for no token, so anyone who reaches it would
+    // learn the tenants' names. Turn it on if only operators can. See journal/bugs/metrics-show-names.md.
+    /// Label metrics with databases' names and not their ids, though tokens are asked for
+    #[arg(long, env = "PAGEFOLD_NAMES_IN_METRICS", value_parser = clap::builder::FalseyValueParser::new())]
+    names_in_metrics: bool,
     /// The size to which a database may grow, unless a token says otherwise [default: 256GiB]
     #[arg(long, env = "PAGEFOLD_MAX_DATABASE_SIZE", value_name = "SIZE")]
     max_database_size: Option<ByteSize>,
@@ -70,7 +76,9 @@ impl Options {
         ];
         let limits =
             limits.into_iter().filter_map(|(option, limit)| Some(format!("{option}={}", limit?).into()));
-        given.flatten().chain(limits).chain(self.insecure.then(|| "--insecure".into())).collect()
+        let flags = [("--insecure", self.insecure), ("--names-in-metrics", self.names_in_metrics)];
+        let flags = flags.into_iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag.into());
+        given.flatten().chain(limits).chain(flags).collect()
     }
 
     /// Reads the files, and keeps watching them.
@@ -83,9 +91,16 @@ impl Options {
              and --token-keys (see docs/security.md), or --insecure if you trust the whole network"
         );
         let identity = self.tls_cert.clone().zip(self.tls_key.clone()).map(follow_identity);
-        let keyring =
-            self.token_keys.clone().map(|file| follow([file], |[keys]| Ok(str::from_utf8(keys)?.parse()?)));
-        Ok(Security { identity: identity.transpose()?, keyring: keyring.transpose()?, limits: self.limits() })
+        let keyring = self
+            .token_keys
+            .clone()
+            .map(|file| follow([file], |[keys]| Ok(str::from_utf8(keys)?.parse()?), Keyring::set_outdated));
+        Ok(Security {
+            identity: identity.transpose()?,
+            keyring: keyring.transpose()?,
+            limits: self.limits(),
+            names_in_metrics: self.names_in_metrics,
+        })
     }
 
     fn limits(&self) -> Limits {
@@ -100,13 +115,15 @@ impl Options {
 
 /// A certificate and its key, now and after each change.
 pub fn follow_identity((certificates, key): (PathBuf, PathBuf)) -> anyhow::Result<watch::Receiver<Identity>> {
-    follow([certificates, key], |[certificates, key]| Ok(Identity::new(certificates, key)?))
+    follow([certificates, key], |[certificates, key]| Ok(Identity::new(certificates, key)?), |_| ())
 }
 
-/// What some files say, now and after each change. A change that makes no sense is logged and ignored.
+/// What some files say, now and after each change. A change that makes no sense is logged and ignored, and
+/// the old value is marked as `outdated`.
 fn follow<T: Send + Sync + 'static, const N: usize>(
     files: [PathBuf; N],
     parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
+    outdated: fn(&mut T),
 ) -> anyhow::Result<watch::Receiver<T>> {
     let names = files.each_ref().map(|file| file.display().to_string()).join(" and ");
     let read = move || -> std::io::Result<[Vec<u8>; N]> {
@@ -127,6 +144,7 @@ fn follow<T: Send + Sync + 'static, const N: usize>(
                     tracing::info!(files = names, "took up a change");
                 }
                 Err(error) => {
+                    sender.send_modify(outdated);
                     tracing::error!(files = names, %error, "ignored a change; the old content stands")
                 }
             }

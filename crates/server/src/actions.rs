@@ -6,6 +6,7 @@
 //!
 //! A recovery brings entries from elsewhere, which its operator could have made up. They are kept apart for good.
 
+mod allowances;
 mod batches;
 mod forks;
 
@@ -26,6 +27,7 @@ use pagefold_store::PackStore;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::allowances::Allowances;
 use self::batches::Batches;
 use crate::authorization::subject_of;
 use crate::groups::Groups;
@@ -47,6 +49,7 @@ const PARALLEL_REQUESTS: usize = 8;
 pub struct Actions {
     records: Records,
     batches: Batches,
+    pub allowances: Allowances,
     clock: Arc<dyn Clock>,
     /// How many entries each tenant has made here since they were last archived.
     gathered: Mutex<HashMap<Scope, u32>>,
@@ -60,7 +63,15 @@ impl Actions {
         let records = groups.first().records.clone();
         let (batches, (gathered, recovering, recorded)) =
             (Batches::new(records.clone(), packs), Default::default());
-        Self { records, batches, clock, gathered, recovering, recorded }
+        Self {
+            allowances: Allowances::new(records.clone()),
+            records,
+            batches,
+            clock,
+            gathered,
+            recovering,
+            recorded,
+        }
     }
 
     /// Logs an action, and then carries it out. It is refused if it cannot be logged.
@@ -115,6 +126,9 @@ impl Actions {
             detail,
             outcome: Outcome::Requested,
         };
+        if !grant.databases.is_everything() {
+            self.allowances.charge(grant, &action).await?;
+        }
         self.store(&action).await.map(|()| action)
     }
 
@@ -179,7 +193,7 @@ impl Actions {
     pub async fn keep_archiving(&self) {
         loop {
             tokio::time::sleep(ARCHIVE_AFTER).await;
-            match self.archive().await {
+            match self.archive().await.and(self.allowances.store().await) {
                 Ok(()) => {
                     self.gathered.lock().clear();
                     self.recorded.notified().await;

@@ -34,6 +34,8 @@ pub struct Security {
     pub keyring: Option<watch::Receiver<Keyring>>,
     /// What a token may store, unless it says otherwise.
     pub limits: Limits,
+    /// Whether the metrics, which need no token, name databases though there is a keyring.
+    pub names_in_metrics: bool,
 }
 
 /// What a connection may do. A signature is checked once, and again whenever the keyring changes; the

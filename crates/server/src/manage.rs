@@ -398,11 +398,14 @@ impl Node {
             if server_pools.iter().all(Result::is_ok) { Vec::new() } else { self.members.addresses() };
         let members = Vec::from_iter(server_pools.into_iter().flatten().flatten());
         let overload = self.warning_of_overload(&members);
+        let keyrings = self.members.trouble_with_keyrings(&members, &self.address);
         servers.extend(members.into_iter().map(|member| member.address));
         servers.sort();
         servers.dedup();
         let mut nodes = nodes.concat();
-        nodes.extend(packs.into_iter().chain(cells).chain(backup).chain(region).chain(overload));
+        nodes.extend(
+            packs.into_iter().chain(cells).chain(backup).chain(region).chain(overload).chain(keyrings),
+        );
         if let Err(detail) = self.upgrader().check().await {
             // An upgrade goes on to the next machine when all is healthy, so this must not count against that.
             nodes.push(NodeStatus { name: "upgrade".into(), role: "cluster".into(), healthy: true, detail });

@@ -6,6 +6,7 @@
 //! alone. A server looks at a fixed number of others, so its cost does not grow with the cluster.
 
 mod heard;
+mod keyrings;
 mod record;
 
 use std::cmp::Ordering;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use pagefold_access::KeyringSummary;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Archive, Clock};
 use pagefold_protocol::{ProtocolVersion, Refusal};
@@ -22,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::heard::{Heard, Reports};
+use crate::authorization::Security;
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::placement::{Report, Server, ServerKey};
@@ -63,6 +66,8 @@ pub struct Member {
     pub version: ProtocolVersion,
     /// A server of version 4 has an empty one.
     pub report: Arc<Report>,
+    /// A server of version 5 or earlier does not say.
+    pub keyring: Option<KeyringSummary>,
 }
 
 /// Some of a server pool.
@@ -99,6 +104,8 @@ impl Sample {
 pub struct Members {
     pub home: Arc<Group>,
     pub heard: Mutex<Heard>,
+    /// How this server guards itself.
+    pub security: OnceLock<Security>,
     samples: Mutex<BTreeMap<u16, Sample>>,
     sampling: SingleFlight<u16, Result<(), Refusal>>,
     started: Instant,
@@ -132,6 +139,7 @@ impl Members {
         Self {
             home,
             heard: Mutex::default(),
+            security: OnceLock::new(),
             samples: Mutex::default(),
             sampling: SingleFlight::default(),
             started: Instant::now(),
@@ -145,7 +153,16 @@ impl Members {
     pub async fn report(&self, server: Server, load: u64) -> Result<(), Refusal> {
         let Server { address, count: databases, is_starved, report, .. } = server;
         let (reported, version) = (self.clock.wall(), ProtocolVersion::CURRENT);
-        let member = Member { address, load, is_starved, databases, reported, version, report };
+        let member = Member {
+            address,
+            load,
+            is_starved,
+            databases,
+            reported,
+            version,
+            report,
+            keyring: self.keyring(),
+        };
         let key = key(&self.home, position(&member.address));
         if self.outage.get().is_none() {
             let last = match key.get().await {

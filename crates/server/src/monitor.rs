@@ -10,7 +10,6 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use pagefold_protocol::Name;
 use pagefold_protocol::admin::Activity;
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::obstacle::Obstacle;
@@ -128,7 +127,13 @@ async fn ready(State(node): State<Arc<Node>>) -> (StatusCode, String) {
 }
 
 async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl IntoResponse {
-    let databases = node.owners.serving();
+    let hides_names =
+        node.members.security.get().is_some_and(|it| it.keyring.is_some() && !it.names_in_metrics);
+    let labelled = |owner: Arc<Owner>| {
+        let listing = &owner.ownership().listing;
+        (if hides_names { listing.id.to_string() } else { listing.name.to_string() }, owner.clone())
+    };
+    let databases = Vec::from_iter(node.owners.serving().into_iter().map(labelled));
     let mut registry = Registry::with_prefix("pagefold");
     let gauges = [
         ("healthy", "Whether the server is fit to own databases", node.describe().is_ok().into()),
@@ -236,13 +241,13 @@ pub fn metrics_response(registry: &Registry) -> impl IntoResponse + use<> {
 
 /// The obstacles that each database's connections have met, with their counts of fallbacks.
 #[derive(Debug)]
-struct Obstacles(Vec<(Name, Obstacle, u64)>);
+struct Obstacles(Vec<(String, Obstacle, u64)>);
 
 impl Obstacles {
-    fn of(owners: &[Arc<Owner>]) -> Self {
+    fn of(owners: &[(String, Arc<Owner>)]) -> Self {
         let mut all = Vec::new();
-        for owner in owners {
-            let (name, counts) = (&owner.ownership().listing.name, owner.validation().statements);
+        for (name, owner) in owners {
+            let counts = owner.validation().statements;
             all.extend(counts.obstacles().map(|(obstacle, count)| (name.clone(), obstacle, count)));
         }
         Self(all)
@@ -266,12 +271,12 @@ impl Collector for Obstacles {
 #[derive(Debug)]
 struct Databases<T: 'static> {
     figures: &'static [Figure<T>],
-    reports: Vec<(Name, T)>,
+    reports: Vec<(String, T)>,
 }
 
 impl<T> Databases<T> {
-    fn of(owners: &[Arc<Owner>], figures: &'static [Figure<T>], report: fn(&Owner) -> T) -> Self {
-        let reports = owners.iter().map(|owner| (owner.ownership().listing.name.clone(), report(owner)));
+    fn of(owners: &[(String, Arc<Owner>)], figures: &'static [Figure<T>], report: fn(&Owner) -> T) -> Self {
+        let reports = owners.iter().map(|(name, owner)| (name.clone(), report(owner)));
         Self { figures, reports: reports.collect() }
     }
 }

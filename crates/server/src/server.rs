@@ -122,6 +122,8 @@ impl Server {
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
         *node.heartbeat.gauge.lock() = gauge::of_this_process(node.supervisor.is_some(), None);
+        _ = node.members.security.set(config.security.clone());
+        node.actions.allowances.set_limits(config.security.limits);
         node.clocks.compare().await;
         let began = Instant::now();
         let place = format!("{} ({})", host_name(), listener.local_addr().map_err(cannot_listen)?);

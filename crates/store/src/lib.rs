@@ -37,5 +37,5 @@ pub use memory::Memory;
 pub use objects::Objects;
 pub use pack::{PackEntry, PackError, PackStore};
 pub use private::public_length;
-pub use rados::{DATA_POOL, exit_if_rados_runs};
+pub use rados::{CEPH_READER, DATA_POOL, exit_if_rados_runs};
 pub use vital::vital;

@@ -27,6 +27,8 @@ const TIME_LIMIT: Duration = Duration::from_secs(1);
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_secs(30);
 /// After [`TIME_LIMIT`] without any answer, reads go to the gateway for this long.
 const REST: Duration = Duration::from_secs(10);
+/// The user that servers read Ceph as.
+pub const CEPH_READER: &str = "pagefold-reader";
 /// These bound the memory of the reads that wait for an OSD which is silent.
 const LARGEST_READ: u64 = 1 << 20;
 static READS: Semaphore = Semaphore::const_new(256);
@@ -193,7 +195,7 @@ impl Pool {
         let (mut cluster, mut context) = (null_mut(), null_mut());
         // SAFETY: each handle is used only after the call that makes it has succeeded, and not after it has been freed.
         unsafe {
-            checked((api.rados_create)(&mut cluster, null()))?;
+            checked((api.rados_create)(&mut cluster, CString::new(CEPH_READER)?.as_ptr()))?;
             let mut connect = || {
                 checked((api.rados_conf_read_file)(cluster, settings.as_ptr()))?;
                 for (key, value) in SETTINGS {

@@ -389,3 +389,27 @@ assert count() == [(2,)]
     with_file(python).unwrap();
     assert!(list().unwrap().contains("ours/shop"));
 }
+
+#[test]
+fn status_fails_while_a_change_to_the_keyring_has_not_been_taken_up() {
+    let server = Guarded::start();
+    let (operator, file) = (server.keys.token("*", "admin"), server.keys.path("trusted"));
+    let keys = fs::read_to_string(&file).unwrap();
+    fs::write(&file, format!("{keys}\npagefold-revoked-cut-short\n")).unwrap();
+    eventually(|| server.command(&operator, "status").is_err_and(|why| why.contains("not well: keyring")));
+    fs::write(&file, keys).unwrap();
+    eventually(|| server.command(&operator, "status").is_ok());
+}
+
+#[test]
+fn the_metrics_name_no_database_unless_that_is_asked_for() {
+    for (options, is_named) in
+        [(&["--metrics=+1"][..], false), (&["--metrics=+1", "--names-in-metrics"], true)]
+    {
+        let server = Guarded::start_with(options);
+        server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap().run("DELETE FROM t");
+        let metrics = server.pagefold.monitor("/metrics");
+        assert!(metrics.contains("{database="));
+        assert_eq!(metrics.contains("shop"), is_named);
+    }
+}

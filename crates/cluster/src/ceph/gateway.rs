@@ -120,6 +120,7 @@ impl Service for Gateway {
             self.become_founder(node).await?;
             create_pool(node, &map).await?;
         }
+        super::keys::fetch_reader_keyring(node).await?;
         let mut command = daemon(node, "radosgw");
         command.arg(format!("--rgw-frontends={}", frontend(node)));
         command.arg("--rgw-data").arg(node.folder());

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use pagefold_store::{CEPH_READER, DATA_POOL};
 
 use super::{ASK_LIMIT, program};
 use crate::node::Node;
@@ -42,6 +43,27 @@ fn section(plan: &Plan, entity: &str, services: &[&str]) -> String {
     let key = BASE64_STANDARD.encode([&KEY_HEADER[..], &plan.key(entity)[..16]].concat());
     let rights: Vec<_> = services.iter().map(|service| format!("caps {service} = \"allow *\"\n")).collect();
     format!("[{entity}]\nkey = {key}\n{}", rights.concat())
+}
+
+fn reader_keyring(machine: &Machine) -> PathBuf {
+    machine.keys().join("reader.keyring")
+}
+
+/// The section of `ceph.conf` for the user that servers read as.
+pub fn reader_settings(machine: &Machine) -> String {
+    format!("[client.{CEPH_READER}]\nkeyring = \"{}\"", reader_keyring(machine).display())
+}
+
+/// Gets that user's key, which can only read packs.
+pub async fn fetch_reader_keyring(node: &Node) -> Result<()> {
+    let mut command = program(node, "ceph");
+    command.args(["auth", "get-or-create", &format!("client.{CEPH_READER}")]);
+    command.args(["mon", "allow r", "osd", &format!("allow r pool={DATA_POOL}")]);
+    let keyring = process::output(&mut command, ASK_LIMIT).await?;
+    // A machine may have several gateways.
+    static WRITING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let _alone = WRITING.lock().await;
+    files::replace(&reader_keyring(node.machine()), &keyring)
 }
 
 /// Gets the key of a daemon, such as `osd` `2`, and returns the file that it is in.

@@ -64,6 +64,7 @@ pub fn configure(cell: Cell, machine: &Machine) -> Result<()> {
         // Every put and delete of a pack also writes to the bucket's index. A shard is good for 100,000 packs.
         format!("rgw_override_bucket_index_max_shards = {}", (hosts * 2).max(10) | 1),
         failure_domain(cell),
+        keys::reader_settings(machine),
     ];
     keys::write_founding_keyring(plan, machine)?;
     files::replace(

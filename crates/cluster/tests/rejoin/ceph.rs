@@ -445,3 +445,21 @@ async fn after_a_power_loss_two_osds_that_took_every_write_answer_though_one_is_
     rig.until_well().await;
     assert!(none_is_erased(&disks));
 }
+
+#[tokio::test]
+async fn packs_are_read_from_the_osds_with_a_key_that_can_do_nothing_else() {
+    let rig = Rig::start(true).await;
+    until(async || store(&rig).put("one.pack", Bytes::from("content")).await).await;
+    let settings = fs::read_to_string(rig.path("ceph.conf")).unwrap();
+    fs::write(rig.path("no-admin.conf"), settings.replace("ceph.keyring", "missing.keyring")).unwrap();
+    let (url, silent) = (rig.plan.packs(Local::MACHINE).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let rest = url.split_once('&').unwrap().1.replace("ceph.conf", "no-admin.conf");
+    let direct =
+        Objects::open(&format!("s3://packs?endpoint=http://{}&{rest}", silent.local_addr().unwrap()))
+            .unwrap();
+    let read =
+        until(async || timeout(Duration::from_secs(2), direct.get_range("one.pack", 0..7)).await).await;
+    assert_eq!(read.unwrap(), "content");
+    let refusal = ceph(&rig, "--id pagefold-reader osd pool create other").await.unwrap_err();
+    assert!(refusal.contains("denied"), "{refusal}");
+}

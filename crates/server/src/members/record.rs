@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use pagefold_access::KeyringSummary;
 use pagefold_format::Timestamp;
 use pagefold_protocol::ProtocolVersion;
 use serde::de::DeserializeOwned;
@@ -26,6 +27,8 @@ pub struct StoredMember {
     version: Trailing<ProtocolVersion>,
     #[serde(default, skip_serializing_if = "Trailing::is_absent")]
     since_version_5: Trailing<Load>,
+    #[serde(default, skip_serializing_if = "Trailing::is_absent")]
+    keyring: Trailing<KeyringSummary>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,7 +68,9 @@ impl<'de, T: DeserializeOwned> Deserialize<'de> for Trailing<T> {
 }
 
 impl From<Member> for StoredMember {
-    fn from(Member { address, load, is_starved, databases, reported, version, report }: Member) -> Self {
+    fn from(
+        Member { address, load, is_starved, databases, reported, version, report, keyring }: Member,
+    ) -> Self {
         let report = Arc::unwrap_or_clone(report);
         Self {
             address,
@@ -77,19 +82,21 @@ impl From<Member> for StoredMember {
                 version >= ProtocolVersion::V5,
                 Load { load, is_starved, report },
             ),
+            keyring: keyring.map_or(Trailing::Absent, Trailing::Present),
         }
     }
 }
 
 impl From<StoredMember> for Member {
     fn from(
-        StoredMember { address, load, databases, reported, version, since_version_5 }: StoredMember,
+        StoredMember { address, load, databases, reported, version, since_version_5, keyring }: StoredMember,
     ) -> Self {
         let is_starved = load == STARVED_LOAD;
         let older = Load { load: if is_starved { 0 } else { load }, is_starved, report: Report::default() };
         let (Load { load, is_starved, report }, version) =
             (since_version_5.or(older), version.or(ProtocolVersion::V2));
-        Self { address, load, is_starved, databases, reported, version, report: report.into() }
+        let keyring = if let Trailing::Present(keyring) = keyring { Some(keyring) } else { None };
+        Self { address, load, is_starved, databases, reported, version, report: report.into(), keyring }
     }
 }
 

@@ -1,0 +1,39 @@
+//! Whether every server has taken up the same keys and revocations.
+
+use pagefold_access::KeyringSummary;
+use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::admin::NodeStatus;
+
+use super::{Member, Members, STALE};
+
+impl Members {
+    /// This server's own.
+    pub(super) fn keyring(&self) -> Option<KeyringSummary> {
+        Some(self.security.get()?.keyring.as_ref()?.borrow().summary())
+    }
+
+    /// A line for `status` if some server may take a token that was meant to be ended. This one has the `address`.
+    pub fn trouble_with_keyrings(&self, all: &[Member], address: &str) -> Option<NodeStatus> {
+        const OUTDATED: &str = "can't use its keyring's file, and goes by an earlier one";
+        let own = self.keyring()?;
+        let others = all.iter().filter(|it| it.address != address && !self.is_silent(it, STALE));
+        let troubles = others.filter_map(|Member { address: other, keyring, version, .. }| match keyring {
+            Some(keyring) if keyring.is_outdated => Some(format!("{other} {OUTDATED}")),
+            Some(keyring) if keyring.hash != own.hash => {
+                Some(format!("{other} has other keys or revocations than {address}"))
+            }
+            None if own.has_revocations && *version < ProtocolVersion::V5 => {
+                Some(format!("{other} can't read a keyring that revokes a token, until it is upgraded"))
+            }
+            _ => None,
+        });
+        let own = own.is_outdated.then(|| format!("{address} {OUTDATED}"));
+        let detail = Vec::from_iter(own.into_iter().chain(troubles)).join("; ");
+        (!detail.is_empty()).then(|| NodeStatus {
+            name: "keyring".into(),
+            role: "cluster".into(),
+            healthy: false,
+            detail,
+        })
+    }
+}
