@@ -448,7 +448,7 @@ async fn after_a_power_loss_two_osds_that_took_every_write_answer_though_one_is_
 
 #[tokio::test]
 async fn packs_are_read_from_the_osds_with_a_key_that_can_do_nothing_else() {
-    let rig = Rig::start(true).await;
+    let rig = Rig::start(false).await;
     until(async || store(&rig).put("one.pack", Bytes::from("content")).await).await;
     let settings = fs::read_to_string(rig.path("ceph.conf")).unwrap();
     fs::write(rig.path("no-admin.conf"), settings.replace("ceph.keyring", "missing.keyring")).unwrap();
