@@ -105,3 +105,6 @@ A further source could tell them apart. The kernel's word that its clock is sync
 
 **Cost.** A commit reads the uptime twice. A manifest has about 120 bytes more, and so has each owner's first write to the log. Neither was timed. Times are refused that used to be
 answered: those during a virtual machine's pause, and on a lone server all earlier ones while its date is behind, for good if only a reboot puts that right.
+
+A round of the fault check with only clock faults (seed 4702, 150 s) then objected to one refusal, after a single server's clock had been 120 s ahead. A round's servers share
+one address, so none overrules another, and those commits were misdated. The checker now accepts the refusal within the reach of such a fault too, unless the servers are on other machines.

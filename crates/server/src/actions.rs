@@ -18,7 +18,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagefold_access::{Grant, Scope};
 use pagefold_format::proof::Digest;
 use pagefold_format::{Label, Timestamp};
-use pagefold_history::Clock;
 use pagefold_protocol::admin::MAX_ENTRIES;
 use pagefold_protocol::audit::{Action, Bookmark, LogPart, Outcome};
 use pagefold_protocol::log_objects::FOLDER;
@@ -50,7 +49,7 @@ pub struct Actions {
     records: Records,
     batches: Batches,
     pub allowances: Allowances,
-    clock: Arc<dyn Clock>,
+    date: Box<dyn Fn() -> Timestamp + Send + Sync>,
     /// How many entries each tenant has made here since they were last archived.
     gathered: Mutex<HashMap<Scope, u32>>,
     /// The subjects that have been logged as recovering entries here since then.
@@ -59,7 +58,11 @@ pub struct Actions {
 }
 
 impl Actions {
-    pub fn new(groups: Arc<Groups>, packs: Arc<dyn PackStore>, clock: Arc<dyn Clock>) -> Self {
+    pub fn new(
+        groups: Arc<Groups>,
+        packs: Arc<dyn PackStore>,
+        date: impl Fn() -> Timestamp + Send + Sync + 'static,
+    ) -> Self {
         let records = groups.first().records.clone();
         let (batches, (gathered, recovering, recorded)) =
             (Batches::new(records.clone(), packs), Default::default());
@@ -67,7 +70,7 @@ impl Actions {
             allowances: Allowances::new(records.clone()),
             records,
             batches,
-            clock,
+            date: Box::new(date),
             gathered,
             recovering,
             recorded,
@@ -118,7 +121,7 @@ impl Actions {
             *count += 1;
         }
         let action = Action {
-            time: self.clock.wall(),
+            time: (self.date)(),
             nonce: fastrand::u64(..),
             database: database.clone(),
             subject,

@@ -67,9 +67,9 @@ impl Clocks {
     }
 
     /// Takes the reports of the sample that the heartbeat has just read.
-    pub fn check(&self, reports: &Reports) {
-        if let Some((began, _)) = self.members.reports().filter(|(_, sampled)| sampled == reports) {
-            self.hear(began, reports.clone());
+    pub fn hear_sample(&self) {
+        if let Some((began, reports)) = self.members.reports() {
+            self.hear(began, reports);
         }
     }
 

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_READONLY};
 
 use super::history::{History, stamps};
+use crate::fault::OWNER_SKEW;
 use crate::record::{DEFAULT_TIMEOUT, Failure, Mark, Micros, Mode, Outcome, SECOND, SKEW, Transaction};
 
 /// What the refusal of a snapshot may say when all is well.
@@ -40,18 +41,22 @@ pub fn check(history: &History) -> Vec<String> {
     violations
 }
 
-/// Whether it asks for a time that promise 4 gives up: one at which every server's clock was wrong, so that none could
-/// overrule another, or a date that they showed then. A commit's own time must still open it.
+/// Whether it asks for a time that promise 4 gives up: one at which a clock was wrong that no other could overrule, or a date
+/// that it showed then. Servers of one machine don't overrule each other. A commit's own time must still open it.
 fn asks_for_doubtful_time(history: &History, transaction: &Transaction) -> bool {
     let Mode::AtTime(time) = transaction.request.mode else { return false };
-    let (moment, lead) = (time - history.record.wall_clock, Micros::from(SKEW) * SECOND);
+    let (moment, is_one_machine) = (time - history.record.wall_clock, history.record.clock_error == 0);
+    let [skew, owner_skew] = [SKEW, OWNER_SKEW].map(|seconds| Micros::from(seconds) * SECOND);
+    let reach = |kind: &String| match kind.as_str() {
+        "AllServers:ClockForward" => Some((0, skew)),
+        "AllServers:ClockBack" => Some((skew, if is_one_machine { 0 } else { TO_COMPARE_CLOCKS })),
+        "Server:ClockForward" if is_one_machine => Some((0, owner_skew)),
+        "Server:ClockBack" if is_one_machine => Some((skew, 0)),
+        _ => None,
+    };
     let explains = |mark: &Mark| {
-        let has = |kind, times: RangeInclusive<_>| {
-            mark.kinds.iter().any(|it| it == kind) && times.contains(&moment)
-        };
-        mark.start <= transaction.request.start
-            && (has("AllServers:ClockForward", mark.start..=mark.recovered + lead)
-                || has("AllServers:ClockBack", mark.start - lead..=mark.recovered + TO_COMPARE_CLOCKS))
+        let covers = |(before, after)| (mark.start - before..=mark.recovered + after).contains(&moment);
+        mark.start <= transaction.request.start && mark.kinds.iter().filter_map(reach).any(covers)
     };
     history.record.marks.iter().any(explains)
         && history.transactions.iter().flat_map(|other| stamps(other)).all(|stamp| stamp.time != time)

@@ -23,7 +23,7 @@ use schedule::{Action, Episode, Fault, Target};
 
 /// Commit times never go back, so collection rests for as long as an owner's clock was ahead. The commonest
 /// of these faults is therefore a smaller one.
-const OWNER_SKEW: i32 = 120;
+pub const OWNER_SKEW: i32 = 120;
 /// A short outage comes again for this long.
 const OUTAGES_LAST: Duration = Duration::from_secs(5);
 /// Clients get back to work for this long between two outages.

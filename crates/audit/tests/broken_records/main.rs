@@ -261,12 +261,13 @@ fn a_healthy_cluster_refuses_a_snapshot_only_for_its_time() {
 }
 
 #[test]
-fn a_time_is_in_doubt_only_where_every_clock_was_wrong() {
+fn a_time_is_in_doubt_only_where_a_wrong_clock_could_not_be_overruled() {
     const ALL: &str = "AllServers:ClockForward";
     const DOUBT: &str = "a server's clock was wrong";
     let is_excused = |kind: &str, start, mode, text| {
         let mut record = right();
-        let (kinds, end) = (vec![kind.into()], start + 10);
+        record.clock_error = kind.ends_with(" of several machines").into();
+        let (kinds, end) = (vec![kind.split(' ').next().unwrap().into()], start + 10);
         record.marks.push(Mark { kinds, start, end, recovered: end, wrong_clock: true, ..Mark::default() });
         record.transactions[SNAPSHOT].request.mode = mode;
         record.transactions[SNAPSHOT].answer.failure = failure(SQLITE_CANTOPEN, text);
@@ -274,13 +275,12 @@ fn a_time_is_in_doubt_only_where_every_clock_was_wrong() {
     };
     assert!(is_excused(ALL, 250, Mode::AtTime(299), DOUBT));
     assert!(!is_excused(ALL, 250, Mode::AtTime(299), "no answer"));
-    assert!(!is_excused("Server:ClockForward", 250, Mode::AtTime(299), DOUBT));
-    assert!(!is_excused("Server:ClockBack", 250, Mode::AtTime(299), DOUBT));
-    assert!(is_excused("AllServers:ClockBack", 250, Mode::AtTime(299), DOUBT));
-    assert!(
-        !is_excused("AllServers:ClockBack", 250, Mode::AtTime(6 * SECOND), DOUBT),
-        "a time after its end"
-    );
+    assert!(!is_excused("Server:ClockForward of several machines", 250, Mode::AtTime(299), DOUBT));
+    assert!(!is_excused("Server:ClockBack of several machines", 250, Mode::AtTime(255), DOUBT));
+    assert!(is_excused("Server:ClockForward", 250, Mode::AtTime(299), DOUBT));
+    assert!(!is_excused("Server:ClockForward", 250, Mode::AtTime(121 * SECOND), DOUBT));
+    assert!(is_excused("AllServers:ClockBack", 250, Mode::AtTime(255), DOUBT));
+    assert!(!is_excused("AllServers:ClockBack", 250, Mode::AtTime(299), DOUBT));
     assert!(!is_excused(ALL, 250, Mode::AtTime(249), DOUBT), "a time before the jump");
     assert!(!is_excused(ALL, 250, Mode::AtTime(601 * SECOND), DOUBT), "a date that no clock showed");
     assert!(!is_excused(ALL, 250, Mode::AtTime(300), DOUBT), "a commit's own time");

@@ -108,8 +108,9 @@ impl Node {
                 all.every_store().await.map_err(|why| pagefold_history::Error::Unavailable(why.to_string()))
             }
         };
+        let own_clock = options.clock.clone();
         let logged_fork =
-            Actions::new(groups.clone(), packs.clone(), options.clock.clone()).into_logged_fork();
+            Actions::new(groups.clone(), packs.clone(), move || own_clock.wall()).into_logged_fork();
         let (upgrade, known, may_reshape) = (groups.upgrade(), groups.clone(), options.may_reshape.clone());
         let restarts = Arc::<Restarts>::default();
         let (watched, restarted) = (restarts.clone(), groups.clone());
@@ -141,6 +142,7 @@ impl Node {
             archive.cache_bytes(),
         ));
         let catalog = Arc::new(Catalog::new(groups.clone()));
+        let dater = archive.clone();
         let marked = Arc::<OnceLock<_>>::default();
         Arc::new(Self {
             borrowers: Borrowers::new(groups.clone(), archive.clone()),
@@ -157,7 +159,7 @@ impl Node {
             backups: Backups::new(groups.clone(), clock.clone()),
             region: Region::new(groups.clone()).into(),
             run: Run::new(address.clone(), groups.clone(), members.clone()),
-            actions: Actions::new(groups.clone(), packs, clock.clone()),
+            actions: Actions::new(groups.clone(), packs, move || dater.trusted_clock().date()),
             address,
             supervisor,
             upgrade: groups.upgrade(),
@@ -309,15 +311,9 @@ impl Node {
         loop {
             // The jitter keeps servers that started together from reporting in step.
             sleep(HEARTBEAT.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
-            match self
-                .heartbeat
-                .report(self.standbys.follows())
-                .await
-                .and(self.members.refresh(&self.members.home).await)
-            {
-                Ok(()) => {
-                    self.members.reports().into_iter().for_each(|(_, reports)| self.clocks.check(&reports));
-                }
+            let reported = self.heartbeat.report(self.standbys.follows()).await;
+            match reported.and(self.members.refresh(&self.members.home).await) {
+                Ok(()) => self.clocks.hear_sample(),
                 Err(refusal) => tracing::debug!(%refusal, "could not report to the cluster"),
             }
             // Every server asks the first group this, so each does it seldom. A failure can wait as long.
