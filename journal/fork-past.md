@@ -60,8 +60,7 @@ that such a database is a fork at all, all that it had at its first takeover by 
 | An old fork was known by its lenders. Recovered from a backup without its parent it has none, and showed all of the parent's past, under a right clock. | A recovered database is looked at too. |
 | A refused fork named its target, in its detail and its reason, to tokens that cover only the parent. | Both are taken out. |
 
-Nothing was found on a replicated cluster, or in a plain upgrade from format 4. A token can still learn the numbers of the pages that a hidden version
-changed, by naming it as the version that its cache has, and the size of the inherited packs.
+Nothing was found on a replicated cluster, or in a plain upgrade from format 4. A token can still learn the size of the inherited packs.
 
 ## What a fork can't hide
 
