@@ -7,8 +7,9 @@ use std::ops::RangeInclusive;
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_READONLY};
 
 use super::history::{History, stamps};
-use crate::fault::OWNER_SKEW;
-use crate::record::{DEFAULT_TIMEOUT, Failure, Mark, Micros, Mode, Outcome, SECOND, SKEW, Transaction};
+use crate::record::{
+    DEFAULT_TIMEOUT, Failure, Mark, Micros, Mode, OWNER_SKEW, Outcome, SECOND, SKEW, Transaction,
+};
 
 /// What the refusal of a snapshot may say when all is well.
 const REASONS: [&str; 3] = ["expired", "in the future", "before the database was created"];

@@ -17,13 +17,10 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::client::pool::Pool;
 use crate::cluster::{Cluster, Node, TIMEOUT, run, wait_until};
-use crate::record::{Mark, SKEW, now};
+use crate::record::{Mark, OWNER_SKEW, SKEW, now};
 use isolation::{Direction, Isolation};
 use schedule::{Action, Episode, Fault, Target};
 
-/// Commit times never go back, so collection rests for as long as an owner's clock was ahead. The commonest
-/// of these faults is therefore a smaller one.
-pub const OWNER_SKEW: i32 = 120;
 /// A short outage comes again for this long.
 const OUTAGES_LAST: Duration = Duration::from_secs(5);
 /// Clients get back to work for this long between two outages.

@@ -34,6 +34,9 @@ pub const SECOND: Micros = 1_000_000;
 pub const DEFAULT_TIMEOUT: Micros = 20 * SECOND;
 /// How far a wrong clock is off, in seconds.
 pub(crate) const SKEW: i32 = 600;
+/// Commit times never go back, so collection rests for as long as an owner's clock was ahead. The commonest
+/// of these faults is therefore a smaller one.
+pub const OWNER_SKEW: i32 = 120;
 
 /// The machine's monotonic clock, which all processes share and no fault changes.
 pub fn now() -> Micros {
