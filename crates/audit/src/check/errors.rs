@@ -2,8 +2,6 @@
 //!
 //! A client that chose a short timeout may give up, but only after that long.
 
-use std::ops::RangeInclusive;
-
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_READONLY};
 
 use super::history::{History, stamps};
