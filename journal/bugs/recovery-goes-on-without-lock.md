@@ -11,3 +11,5 @@
 **Test.** `a_paused_recovery_keeps_its_lock_when_another_ends_and_stops_once_it_has_lost_it`.
 
 **Cost.** A killed run keeps other clusters out for its 20 s, even if the next run has ended by then.
+
+**Read, and left as they are.** R14: the error that `look_for_fences` leaves out makes its callers presume a fence, and that in `status_of_cells` only drops a forecast from a line of `status`. K99: a command can't learn the fate of a request that a paused server holds, and names' counts already keep it from undoing a later change.

@@ -15,3 +15,5 @@ An independent tester broke the first form of this fix (80725ce0). It measured f
 **Test.** `a_recovery_before_the_date_of_an_earlier_one_uses_no_version_twice` and `recoveries_of_an_idle_database_before_the_date_of_its_backup_use_no_version_twice`.
 
 **Cost.** Such a recovery, and the commits just after it, are dated up to 20 s further ahead. Nothing changes if the date is past the checkpoint.
+
+**Why chance stays (K97).** Two clusters that share no store, start from one checkpoint and have the same wrong date have the same inputs. Only a random choice can set them apart, and a backup may be read-only, so it can't keep a count for them. A longer leap would lower the odds, but a version is never above its time, so it would date commits further ahead.

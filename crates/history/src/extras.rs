@@ -58,6 +58,9 @@ pub(crate) struct Extras {
     pub cells: OtherCells,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mirror: Option<crate::mirror::Mirror>,
+    /// After a recovery that has kept a longer window for the sake of older history.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_window: Option<NextWindow>,
 }
 
 /// Says that some commits may be younger than collection would take them to be, so that they are kept for longer.
@@ -108,6 +111,13 @@ impl Loans {
     pub fn contradict(&self, earlier: &Self) -> bool {
         earlier.0.last().is_some_and(|head| !self.0.contains(head))
     }
+}
+
+/// The window that was last set, and when it takes effect again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NextWindow {
+    pub length: Duration,
+    pub from: Timestamp,
 }
 
 /// When a database was dropped.
@@ -199,6 +209,22 @@ impl History {
     /// Changes one setting. The previous release cannot read the manifest afterwards.
     pub async fn set_setting(&self, name: &str, value: &str) -> Result<(), Error> {
         self.publish(|manifest| drop(manifest.extras.settings.insert(name.into(), value.into()))).await
+    }
+
+    /// Goes back to the window that was last set, once the longer one that a recovery has kept has run out.
+    pub(crate) async fn resume_window(&self) -> Result<(), Error> {
+        let now = self.believed().time();
+        let is_due = |it: &NextWindow| it.from <= now;
+        if !self.manifest().extras.next_window.as_ref().is_some_and(is_due) {
+            return Ok(());
+        }
+        let is_mirror = self.mirrored_through().is_some();
+        self.publish(|manifest| {
+            if let Some(next) = manifest.extras.next_window.take_if(|it| is_due(it)).filter(|_| !is_mirror) {
+                manifest.retention = next.length;
+            }
+        })
+        .await
     }
 
     /// The generation of exclusive locks that can be reclaimed. The history keeps it, and does not look into it.

@@ -62,9 +62,15 @@ impl Keys {
         str::from_utf8(key).ok()?.strip_prefix("db/")?.split_once('/')?.0.parse().ok()
     }
 
-    /// Whose log a key belongs to, if to any.
+    /// Has the last version that was trimmed from the log, until a checkpoint has that too.
+    pub fn unstored(&self) -> Bytes {
+        format!("db/{}/unstored", self.id).into()
+    }
+
+    /// Whose log a key belongs to, if to any. [`Self::unstored`] counts, since it too calls for an owner.
     pub fn database_of_record(key: &[u8]) -> Option<DatabaseId> {
-        str::from_utf8(key).ok()?.strip_prefix("db/")?.split_once("/log/")?.0.parse().ok()
+        let (id, rest) = str::from_utf8(key).ok()?.strip_prefix("db/")?.split_once('/')?;
+        id.parse().ok().filter(|_| rest.starts_with("log/") || rest == "unstored")
     }
 
     pub fn log_through(&self, last: Version) -> Range<Bytes> {

@@ -132,6 +132,7 @@ impl History {
     }
 
     pub(crate) async fn tidy_now(&self, wanted: Wanted) -> Result<(), Error> {
+        self.resume_window().await?;
         self.find_room().await?;
         // What has expired may be all that keeps the log from being folded.
         if self.room() < self.versions.state.read().unfolded {
@@ -292,7 +293,9 @@ async fn fold_loop(mut pacer: Pacer) {
             match checkpointed == Some(sequence) {
                 // What was folded before this pause has lingered long enough.
                 true => history.forget_memtable_through(history.manifest().folded.version).await,
-                false => Box::pin(history.checkpoint()).await.inspect(|()| checkpointed = Some(sequence)),
+                false => {
+                    Box::pin(history.checkpoint_to_rest()).await.inspect(|()| checkpointed = Some(sequence))
+                }
             }
         };
         pacer.note("fold", outcome.map(|()| if is_quiet { IDLE_TICK } else { TICK }));
@@ -316,6 +319,7 @@ async fn tidy_loop(mut pacer: Pacer) {
                 listed = Some(Instant::now());
             }
             history.note_misdating().await?;
+            history.resume_window().await?;
             history.sweep().await?;
             let began = Instant::now();
             let is_due = began >= rested || history.is_short_of_room() || history.passed_limit().is_some();

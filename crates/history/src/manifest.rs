@@ -289,10 +289,11 @@ impl History {
         let (key, value) = (&self.keys.manifest, manifest.encode());
         let unchanged = Guard { key: key.clone(), value: Some(publisher.stored.clone()) };
         let trim = Op::Delete(self.keys.log_through(manifest.folded.version));
-        let write = Write {
-            guards: vec![self.keys.owned_in(self.epoch), unchanged],
-            ops: vec![Op::Put(key.clone(), value.clone()), trim],
-        };
+        let mut ops = vec![Op::Put(key.clone(), value.clone()), trim];
+        if self.checkpointer.is_some() && manifest.folded.version > self.manifest().folded.version {
+            ops.push(Op::Put(self.keys.unstored(), keys::encode(&manifest.folded.version)));
+        }
+        let write = Write { guards: vec![self.keys.owned_in(self.epoch), unchanged], ops };
         if !keys::write(&*self.store, write).await?
             && self.store.get(key.clone()).await?.as_ref() != Some(&value)
         {

@@ -100,6 +100,7 @@ impl Archive {
                 Op::Put(keys.fence.clone(), keys::encode(&Fence::Dropped)),
                 Op::Put(keys.manifest.clone(), emptied.encode()),
                 Op::Delete(only(&keys.head)),
+                Op::Delete(only(&keys.unstored())),
                 Op::Delete(keys.log_from(Version(0))),
                 Op::Delete(keys.announcements()),
             ];
@@ -152,7 +153,7 @@ impl Archive {
             Err(Error::Damaged(_)) => {
                 let stored = Folder::list(packs, id).await?.read(packs).await?.checkpoints;
                 emptied.lenders = stored.first().map(|it| it.manifest.lenders.clone()).unwrap_or_default();
-                emptied.extras.cells = self.all_hosts();
+                emptied.extras.cells = self.all_hosts().await?;
                 Ok((emptied, None))
             }
             Err(error) => Err(error),
@@ -165,7 +166,7 @@ impl Archive {
         let stored = Folder::list(packs, id).await?.read(packs).await?.checkpoints;
         for home in stored.iter().flat_map(Checkpoint::ancestors).chain([&id]) {
             if Folder::list(packs, *home).await?.is_fenced()
-                && !self.stored_layers(*home, self.all_hosts()).await?.is_empty()
+                && !self.stored_layers(*home, self.all_hosts().await?).await?.is_empty()
             {
                 return Ok(true);
             }
@@ -193,7 +194,9 @@ impl Archive {
         let mut holders = Vec::new();
         for store in stores {
             // What a group that went back to an older state has kept of it.
-            let ops = [only(&keys.manifest), keys.log_from(Version(0))].map(Op::Delete).into();
+            let ops = [only(&keys.manifest), only(&keys.unstored()), keys.log_from(Version(0))]
+                .map(Op::Delete)
+                .into();
             if folder.is_fenced() {
                 keys::write(&**store, Write { guards: Vec::new(), ops }).await?;
             }
@@ -209,7 +212,7 @@ impl Archive {
         self.delete_unused(
             &**holders[0],
             home,
-            uncounted(self.stored_layers(home, self.all_hosts()).await?),
+            uncounted(self.stored_layers(home, self.all_hosts().await?).await?),
             None,
         )
         .await
@@ -237,11 +240,15 @@ impl Archive {
         Ok(packs.iter().filter_map(|pack| LayerId::of_pack(home, host, &pack.name)).collect())
     }
 
-    /// A group in each cell, for an id whose manifest is gone.
-    fn all_hosts(&self) -> OtherCells {
+    /// For an id whose manifest is gone. Any group may have been the first of its cell before a retirement.
+    async fn all_hosts(&self) -> Result<OtherCells, Error> {
         let (store, cells) = (&self.packs.store, self.packs.store.cell_count());
-        let used = (0..cells).filter(|_| cells > 1).filter_map(|cell| store.group_in(cell)).collect();
-        OtherCells { used, ..OtherCells::default() }
+        let groups = match &self.options.every_store {
+            Some(every_store) => every_store().await?.len(),
+            None => 1,
+        };
+        let all = (0..cells).filter_map(|cell| store.group_in(cell)).chain((0..=u16::MAX).take(groups));
+        Ok(OtherCells { used: all.filter(|_| cells.max(groups) > 1).collect(), ..OtherCells::default() })
     }
 
     async fn held(&self, home: DatabaseId, holder: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {

@@ -380,7 +380,7 @@ impl History {
         if retention < MIN_RETENTION {
             return Err(Error::Invalid("the retention must be at least one second".into()));
         }
-        self.publish(|manifest| manifest.retention = retention).await
+        self.publish(|manifest| (manifest.retention, manifest.extras.next_window) = (retention, None)).await
     }
 
     /// Notes the time on an operator's clock, which can settle a doubt about this one's.

@@ -17,7 +17,7 @@ use crate::keys::{self, Fence, Keys};
 use crate::manifest::Manifest;
 use crate::mirror::Mirror;
 use crate::time::Believed;
-use crate::{Archive, Commit, Dropped, Error, Gap, log};
+use crate::{Archive, Commit, Error, Gap, log};
 
 /// More manifests than an owner publishes in the seconds that it takes to hear of a fence.
 const LATE_CHECKPOINTS: u64 = 1_000_000;
@@ -306,7 +306,8 @@ impl Archive {
             let dated = Timestamp(believed.0.saturating_sub(extras.backdated.map_or(0, |it| it.by)));
             extras.backdated = Some(Backdated::new(extras.backdated, dated, now));
         }
-        if let Some(Dropped { until: Some(until), .. }) = &mut extras.dropped {
+        let end_of_drop = extras.dropped.as_mut().and_then(|it| it.until.as_mut());
+        for until in end_of_drop.into_iter().chain(extras.next_window.as_mut().map(|it| &mut it.from)) {
             let left = Duration::from_micros(until.0.saturating_sub(believed.0)).min(*retention);
             *until = after(now, left).max(*until);
         }

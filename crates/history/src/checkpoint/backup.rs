@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, Damage, LayerFolder};
 use crate::clock::after;
+use crate::extras::NextWindow;
 use crate::layer::{Kind, Layer, LayerId, since_base};
 use crate::{Commit, Dropped, Gap};
 
@@ -218,6 +219,20 @@ impl Checkpoint {
     /// What a backup keeps of a dropped database once its window has passed.
     pub fn expired(&self, now: Now) -> Self {
         self.tombstone(now.earliest)
+    }
+
+    /// The window that was last set, if it has a longer one until a backup's former windows have run out.
+    pub(super) fn next_window(&self) -> Option<NextWindow> {
+        let (Protection { source_window, former_windows }, next) =
+            (&self.protection, self.manifest.extras.next_window);
+        let from = former_windows.iter().map(|(_, until)| *until).chain(next.map(|it| it.from)).max()?;
+        let length = next.map_or(*source_window, |it| it.length);
+        (length < self.retention()).then_some(NextWindow { length, from })
+    }
+
+    /// The window that it is to go back to after a recovery, and the earliest time for that.
+    pub fn window_to_resume(&self) -> Option<(Duration, Timestamp)> {
+        self.manifest.extras.next_window.map(|it| (it.length, it.from))
     }
 
     /// Whether it has layers that protocol version 4 can't read.

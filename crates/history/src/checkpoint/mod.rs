@@ -38,6 +38,7 @@ pub use self::transfer::{Damage, Filled, LayerFolder, Supply};
 pub use self::watermark::Watermark;
 use crate::clock::SKEW;
 use crate::clock::after;
+use crate::extras::NextWindow;
 use crate::manifest::Manifest;
 use crate::{Commit, Dropped, Error, keys};
 
@@ -205,6 +206,12 @@ impl Checkpoint {
         mine.closed_time = mine.closed_time.max(theirs.closed_time).max(later.through);
         if !later.is_tombstone() {
             mine.retention = mine.retention.max(theirs.retention);
+            let set =
+                NextWindow { length: theirs.retention, from: after(later.last_change(), mine.retention) };
+            mine.extras.next_window = match later.next_window() {
+                next if mine.retention == theirs.retention => next,
+                next => Some(NextWindow { length: next.unwrap_or(set).length, ..set }),
+            };
             mine.extras.settings = theirs.extras.settings.clone();
         }
         if later.id != self.id {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Epoch, Timestamp, Version};
+use pagefold_store::{Guard, Op, Write};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,7 +14,7 @@ use super::{Checkpoint, DatabaseLabel, Folder, Watermark};
 use crate::extras::Loans;
 use crate::layer::LayerId;
 use crate::manifest::Manifest;
-use crate::{Error, History};
+use crate::{Error, History, keys};
 
 /// How long a backup's packs are kept for it, unless it asks again.
 const LOAN: Duration = Duration::from_secs(60);
@@ -95,6 +96,18 @@ impl History {
     /// Stores a checkpoint, unless the last one says all that the manifest does.
     pub async fn checkpoint(&self) -> Result<(), Error> {
         self.store_checkpoint(false).await
+    }
+
+    /// The same, and then lets the database be without an owner, unless more has been folded meanwhile.
+    pub async fn checkpoint_to_rest(&self) -> Result<(), Error> {
+        let (key, folded) = (self.keys.unstored(), self.manifest().folded.version);
+        self.checkpoint().await?;
+        if let Some(version) = keys::get::<Version>(&*self.store, &key).await?.filter(|it| *it <= folded) {
+            let ops = vec![Op::Delete(keys::only(&key))];
+            let guards = vec![Guard { key, value: Some(keys::encode(&version)) }];
+            keys::write(&*self.store, Write { guards, ops }).await?;
+        }
+        Ok(())
     }
 
     /// Leaves none of the earlier checkpoints, which may have layers in them.

@@ -378,3 +378,26 @@ async fn a_collection_that_stops_anywhere_can_be_recovered_and_so_can_a_backup_t
         }
     }
 }
+
+#[tokio::test]
+async fn a_database_calls_for_an_owner_until_its_last_fold_is_in_a_checkpoint() {
+    let world = World::new();
+    let mut db = create(&world).await;
+    db.history.close();
+    db.load(4).await;
+    db.history.fold().await.unwrap();
+    let id = db.id;
+    let is_found = async || {
+        !pagefold_history::first_log_entries(&world.stores.commits, id..=id).await.unwrap().is_empty()
+    };
+    assert!(is_found().await);
+
+    take_over(&world, &mut db).await;
+    let rest = async {
+        while is_found().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), rest).await.unwrap();
+    assert_eq!(newest(&world.stores.packs, id).await.head(), db.history.head());
+}

@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::Error::Invalid;
 use pagefold_client::{Listing, Name, Partial};
-use pagefold_format::{DatabaseId, Locator, Timestamp, Version};
+use pagefold_format::{DatabaseId, Locator, Timestamp, Version, words};
 use pagefold_history::{Checkpoint, Damage, Now, Supply};
 use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State, Untold};
 use pagefold_store::PackStore;
@@ -723,6 +723,13 @@ impl Recovery<'_> {
 
     fn note_recovered(&self, name: Name, checkpoint: &Checkpoint) {
         let (version, through) = (checkpoint.head().version, checkpoint.complete_through());
+        if let Some((window, from)) = checkpoint.window_to_resume() {
+            let [kept, window] = [checkpoint.retention(), window].map(words::duration);
+            self.warn(format!(
+                "{name} has its former window of {kept} until {}, and then {window} as was last set, unless you set another",
+                words::time(from)
+            ));
+        }
         let recovered = Recovered { name, version, through, is_dropped: checkpoint.dropped().is_some() };
         self.report.borrow_mut().recovered.push(recovered);
     }

@@ -156,7 +156,8 @@ pub async fn fold_for(owners: Vec<Arc<Owner>>) {
     let fold = |owner: Arc<Owner>| {
         async move {
             // This fails if there is a successor already, who will do it instead.
-            let _ = async { owner.history().fold().await.and(owner.history().checkpoint().await) }.await;
+            let _ =
+                async { owner.history().fold().await.and(owner.history().checkpoint_to_rest().await) }.await;
         }
         .boxed()
     };
