@@ -37,10 +37,10 @@ const unended = new WeakMap();
  */
 const levels = new WeakMap();
 /**
- * Those whose level has been rolled back with one outside it. Nothing of theirs succeeds until they roll back.
- * @type {WeakSet<Runner>}
+ * How many of a runner's levels have been rolled back with one outside them. Nothing succeeds there until it has rolled each back.
+ * @type {WeakMap<Runner, number>}
  */
-const undone = new WeakSet();
+const undone = new WeakMap();
 const UNDONE = "the transaction began inside another on its connection, and has been rolled back with that";
 
 /** @param {Runner} runner */
@@ -68,7 +68,7 @@ const STEPS = {
   async startTransaction(runner, step) {
     endLost(runner);
     losers.delete(runner);
-    if (undone.has(runner)) throw busy(UNDONE);
+    if (undone.get(runner)) throw busy(UNDONE);
     await step().catch((error) => {
       runner.isTransactionActive = runner.transactionDepth > 0;
       throw error;
@@ -76,9 +76,10 @@ const STEPS = {
     levelsOf(runner)[runner.transactionDepth - 1] = runner;
   },
   async commitTransaction(runner, step) {
-    if (undone.has(runner)) throw busy(UNDONE);
+    if (undone.get(runner)) throw busy(UNDONE);
     const isOutermost = runner.transactionDepth === 1;
-    return step().catch((error) => {
+    const begun = levelsOf(runner);
+    await step().catch((error) => {
       if (isOutermost && runner.transactionDepth === 0) throw afterCommit(error);
       if (isOutermost && error?.query === "COMMIT") {
         losers.add(runner);
@@ -87,16 +88,19 @@ const STEPS = {
       }
       throw error;
     });
+    if (begun.includes(runner)) begun.splice(begun.lastIndexOf(runner), 1);
   },
   async rollbackTransaction(runner, step) {
     const db = runner.driver.databaseConnection;
     // Whatever transaction is open now is another's.
-    if (undone.delete(runner) || (losers.delete(runner) && unended.get(db) !== runner)) return undefined;
+    const owed = undone.get(runner);
+    if (owed) undone.set(runner, owed - 1);
+    if (owed || (losers.delete(runner) && unended.get(db) !== runner)) return undefined;
     unended.delete(db);
     // TypeORM would undo the innermost level in place of this one, and tell nobody.
     const begun = levelsOf(runner);
     const inner = begun.slice(begun.lastIndexOf(runner) + 1 || begun.length);
-    for (const it of inner) undone.add(it);
+    inner.forEach((it) => undone.set(it, (undone.get(it) ?? 0) + 1));
     for (let left = inner.length; left > 0; left--) await step();
     return step().catch((error) => {
       if (!db.inTransaction) unended.set(db, runner), endLost(runner);
@@ -145,7 +149,7 @@ function tellCallersApart(drivers) {
     /** @type {Runner} */
     const proxy = new Proxy(runner, {
       get(_, name) {
-        if (name === "query" && undone.has(proxy)) return () => Promise.reject(busy(UNDONE));
+        if (name === "query" && undone.get(proxy)) return () => Promise.reject(busy(UNDONE));
         return (name === "manager" && manager) || Reflect.get(runner, name);
       },
       set(_, name, value) {

@@ -154,6 +154,17 @@ for (const hasLost of [true, false]) {
   });
 }
 
+test("a TypeORM transaction that was undone with another's stays failed after it rolls back an inner one", async () => {
+  const source = await openTypeORM();
+  const [first, second] = [source.createQueryRunner(), source.createQueryRunner()];
+  for (const it of [first, second, second]) await it.startTransaction();
+  for (const it of [first, second]) await it.rollbackTransaction();
+  await assert.rejects(second.query("INSERT INTO log VALUES (1)"), pagefold.isBusy);
+  await second.rollbackTransaction();
+  await second.query("INSERT INTO log VALUES (2)");
+  assert.deepEqual(column("SELECT * FROM log"), [2]);
+});
+
 test("a late ROLLBACK fails once a write has been saved, and before TypeORM's none is", async () => {
   tally.expectedLosses = 1;
   const loseAndWrite = (on) => {
