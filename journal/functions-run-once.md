@@ -26,6 +26,11 @@ The first version also gave way to a reader whose first query usually leads to a
 
 In Node all requests share the thread. Another `transaction(fn)`, and Knex's other connections, await the holder outside SQLite. A bare write can't, and takes the lock.
 
+A load of both kinds of function showed that a repeatable one, as it awaits, keeps a turn for which the next then waits inside SQLite. On a Knex pool of five that failed 19 of 48 calls and took 71 s, and 5645dc8 did worse.
+So the functions of one thread, in Node or under gevent, now always take turns on a database.
+
+A function that has given way goes behind all who wait for the lock. With six threads on one hot row, 6 of 94 such functions were saved, and 0 of 36 in another run. In 5645dc8 it was 14 of 31. The others were busy.
+
 What is lost: a function that waits for another *process* to write its database is now busy, as on a local file. One that loses the lock in a fault and then conflicts is busy, where it was repeated.
 
 ## Tests

@@ -23,15 +23,17 @@ const NESTED = "pagefold.transaction can't be inside another transaction on its 
 const beginning = ({ hasLock, isRepeatable }) => (!isRepeatable ? "BEGIN IMMEDIATE TRANSACTION locked" : hasLock ? "BEGIN EXCLUSIVE" : BEGIN_CONCURRENT);
 
 /**
- * Whether another request has the lock on another connection of the process. To wait for it in SQLite would stop it too.
+ * Whether another request has the lock, or may have a turn, on another connection of the process. To wait for it in SQLite would stop it too.
  * @param {Database} db
  * @param {{ deadline: number }} attempt
  */
 function mustWait(db, { deadline }) {
   const request = currentRequest();
   const isInTheWay = (/** @type {Database} */ other) => other !== db && other.name === db.name;
-  const holders = [...transactions()].filter(([other, its]) => isInTheWay(other) && !its.isConcurrent && !(request && its.request === request));
-  const theirs = holders.filter(([, its]) => (its.attempt ? !isInside(its.attempt) : state.isLocking));
+  const theirs = [...transactions()].filter(
+    ([other, its]) =>
+      isInTheWay(other) && (its.attempt ? !isInside(its.attempt) : state.isLocking && !its.isConcurrent && !(request && its.request === request)),
+  );
   return theirs.length > 0 && performance.now() < deadline;
 }
 

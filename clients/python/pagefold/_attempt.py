@@ -63,8 +63,7 @@ class Attempt:
         self._whole.enter(db)
         _locking.wait_for_greenlets(db, self._whole.deadline)
         _locking.make_way(db)
-        if self.has_lock or _locking.is_on():
-            _locking.note_holder(db, has_lock=self.has_lock)
+        _locking.note_holder(db, has_lock=self.has_lock)
         if not self.is_repeatable:
             return "BEGIN IMMEDIATE TRANSACTION locked"
         return "BEGIN EXCLUSIVE" if self.has_lock else "BEGIN IMMEDIATE TRANSACTION concurrent"

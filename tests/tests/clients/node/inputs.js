@@ -59,3 +59,10 @@ withKnex("other requests await one that awaits, and leave it the lock", async (k
   assertSoldOnce();
   assert.deepEqual(column("SELECT * FROM log"), [99, 99, 99]);
 });
+
+withKnex("functions on several connections take turns, repeatable or not", async (...both) => {
+  let [running, most] = [0, 0];
+  const work = async (trx) => ((most = Math.max(most, ++running)), await sleep(5), await trx("stock").decrement("n"), running--);
+  await Promise.all([true, true, false, true, true, false].map((repeatable, at) => pagefold.transaction(both[at % 2], work, { repeatable })));
+  assert.deepEqual([most, column("SELECT n FROM stock")], [1, [94]]);
+});

@@ -3,6 +3,8 @@
 import functools
 import io
 import sqlite3
+import subprocess
+import sys
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -116,6 +118,19 @@ class Once(Case):
                 driver(lambda run, it=begun, other=other: (it.set(), other.exception(), self.sell(run)))
             self.assertTrue(pagefold.is_busy(other.exception()))
             self.assert_sold_once(calls=1)
+
+    def test_greenlets_take_turns_whether_or_not_their_functions_are_repeatable(self):
+        program = """if True:
+            from gevent import monkey, joinall, spawn, sleep
+            monkey.patch_all()
+            import pagefold
+            steps = []
+            def run(repeatable):
+                work = lambda: (steps.append("in"), sleep(0.02), steps.append("out"))
+                pagefold.transaction(pagefold.connect("shop"), work, repeatable=repeatable)
+            joinall([spawn(run, it) for it in (True, False, True, False)], raise_error=True)
+            assert steps == ["in", "out"] * 4, steps"""
+        subprocess.run([sys.executable, "-c", program], check=True)
 
     def test_or_to_anybody_after_an_effect(self):
         for driver in self.each_driver():
