@@ -11,11 +11,12 @@ use pagefold_client::note::{unbar, with_suffix};
 use pagefold_client::{Admin, At, Client, Connection, Inspector, Name, Purpose, Target};
 use pagefold_format::PageNo;
 use pagefold_format::row::Chain;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, XattrFlags, fadvise, fremovexattr, fsetxattr, getxattr};
+use rustix::io::Errno;
 
 use crate::options::{When, busy_handler};
 use crate::output;
-use crate::source::{SIDE_FILES, examine, has_content};
+use crate::source::{SIDE_FILES, examine, has_content, resolve};
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// How many chunks are asked for at once. The owner unpacks each on one core.
@@ -45,7 +46,7 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
     let old = examine(file)?;
     ensure!(old.as_ref().is_none_or(|it| it.is_file()), "that is not a regular file; name a new one");
     // It takes the place of what a link leads to, and has its mode.
-    let file = &if old.is_some() { file.canonicalize()? } else { file.clone() };
+    let file = &if old.is_some() { resolve(file)? } else { file.clone() };
     ensure!(*force || !has_content(file)?, "the file exists; choose another, or pass --force to replace it");
     for side_file in SIDE_FILES.map(|suffix| with_suffix(file, suffix)) {
         ensure!(
@@ -66,6 +67,7 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
         // Only root can give a file away. If the group can't be kept, its rights don't pass to another.
         _ = fchown(&partial, Some(old.uid()), None);
         let rights = if fchown(&partial, None, Some(old.gid())).is_ok() { 0o777 } else { 0o707 };
+        copy_access_list(file, partial.as_file()).context("cannot keep its access control list")?;
         partial.as_file().set_permissions(Permissions::from_mode(old.mode() & rights))?;
     }
     let progress = output::progress("exporting", length);
@@ -84,6 +86,21 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
     drop(progress);
     let (size, version, time) = (output::size(length), source.db.version(), output::time(source.db.time()));
     output::print(format!("Exported {size}: version {version}, committed at {time}."))
+}
+
+/// In a file that has such a list, the mode's rights for the group are only a mask.
+fn copy_access_list(old: &Path, new: &File) -> rustix::io::Result<()> {
+    const NAME: &str = "system.posix_acl_access";
+    let mut list = vec![0; 1 << 16];
+    match getxattr(old, NAME, &mut list[..]) {
+        Ok(length) => fsetxattr(new, NAME, &list[..length], XattrFlags::empty()),
+        // The new file may have inherited its folder's.
+        Err(Errno::NODATA) => {
+            fremovexattr(new, NAME).or_else(|error| (error == Errno::NODATA).then_some(()).ok_or(error))
+        }
+        Err(Errno::NOTSUP) => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 /// One version, as a file to be read.
