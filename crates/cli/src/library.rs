@@ -68,6 +68,7 @@ functions! {
     sqlite3_step(Handle) -> c_int;
     sqlite3_stmt_isexplain(Handle) -> c_int;
     sqlite3_stmt_readonly(Handle) -> c_int;
+    sqlite3_sql(Handle) -> *const c_char;
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -288,6 +289,11 @@ impl Statement<'_> {
     pub fn writes(&self) -> bool {
         // SAFETY: the statement is prepared.
         unsafe { (self.db.library.sqlite3_stmt_readonly)(self.handle) == 0 }
+    }
+
+    pub fn sql(&self) -> String {
+        // SAFETY: the statement is open.
+        unsafe { text((self.db.library.sqlite3_sql)(self.handle)) }.unwrap_or_default()
     }
 
     pub fn has_parameters(&self) -> bool {

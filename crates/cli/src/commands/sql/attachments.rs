@@ -3,13 +3,16 @@
 use std::ffi::c_int;
 use std::path::Path;
 
+use anyhow::ensure;
 use rusqlite::ffi::{self, SQLITE_IGNORE};
 
-use crate::library::Asked;
+use super::text::{Piece, pieces};
+use crate::library::{Asked, Connection, Statement};
 
 const NOT_A_PATH: &str = "without --no-transaction, ATTACH needs a path in quotes that starts with / or ./";
 const NOT_A_NAME: &str = "without --no-transaction, DETACH needs a plain name";
-const DETACHED: &str = "it uses a file that it has detached; write main. before a table that both have";
+const DETACHED: &str =
+    "it uses a file that it has detached; write the schema before a table that several have, as in main.t";
 const REHEARSED: &str = "a rehearsal cannot make or change a file that it attaches";
 
 pub struct Attachments {
@@ -23,6 +26,10 @@ pub struct Attachments {
 impl Attachments {
     pub fn new(is_rehearsal: bool) -> Self {
         Self { is_rehearsal, has_file: false, may_have_used_one: false, detached: Vec::new() }
+    }
+
+    pub fn detached(&self) -> Vec<String> {
+        self.detached.clone()
     }
 
     /// The authorizer's answer if this has one, or why the statement is refused.
@@ -56,4 +63,39 @@ impl Attachments {
         }
         Ok(None)
     }
+}
+
+/// Fails if a statement would read a detached file. The authorizer is not told of all reads, but the program shows them.
+pub fn ensure_unused(detached: &[String], db: &Connection, statement: &Statement) -> anyhow::Result<()> {
+    // Others, such as `DROP TABLE IF EXISTS`, open every file.
+    const READING: [&str; 8] =
+        ["create", "delete", "insert", "replace", "select", "update", "values", "with"];
+    if detached.is_empty() {
+        return Ok(());
+    }
+    let sql = statement.sql();
+    let verb = pieces(&sql).find_map(|piece| match piece {
+        Piece::Code(code) if code != ";" => Some(code),
+        _ => None,
+    });
+    let Some(verb) = verb.filter(|verb| READING.iter().any(|it| verb.eq_ignore_ascii_case(it))) else {
+        return Ok(());
+    };
+    let rows = |sql: &str| {
+        let mut rows = Vec::new();
+        for (_, statement) in db.statements(sql) {
+            let statement = statement?;
+            while statement.step()? {
+                rows.push(Vec::from_iter(statement.row().1.into_iter().map(Option::unwrap_or_default)));
+            }
+        }
+        anyhow::Ok(rows)
+    };
+    let mut files = rows("PRAGMA database_list")?;
+    files.retain(|file| detached.iter().any(|name| name.eq_ignore_ascii_case(&file[1])));
+    let program = rows(&format!("EXPLAIN {}", &sql[verb.as_ptr().addr() - sql.as_ptr().addr()..]))?;
+    let opens_one =
+        |step: &Vec<String>| step[1] == "Transaction" && files.iter().any(|file| file[0] == step[2]);
+    ensure!(!program.iter().any(opens_one), DETACHED);
+    Ok(())
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use anyhow::{anyhow, bail, ensure};
 use rusqlite::ffi;
 
-use super::attachments::Attachments;
+use super::attachments::{Attachments, ensure_unused};
 use super::transactions::{Heard, Transactions};
 use super::{Passing, execute, explain};
 use crate::computed;
@@ -65,15 +65,15 @@ impl Script {
         let mut nested = (!db.is_autocommit()).then(Transactions::default);
         let shared = Rc::new(RefCell::new((Heard::default(), Changes::default())));
         let (theirs, is_nested) = (shared.clone(), nested.is_some());
-        let (refusal, attachments) = (Rc::new(Cell::new(None)), RefCell::new(attachments));
-        let refused = refusal.clone();
+        let (refusal, attachments) = (Rc::new(Cell::new(None)), Rc::new(RefCell::new(attachments)));
+        let (refused, attached) = (refusal.clone(), attachments.clone());
         db.set_authorizer(Some(Box::new(move |asked| {
             let (heard, changes) = &mut *theirs.borrow_mut();
             changes.note(asked.action, asked.first, asked.second);
             if !is_nested {
                 return ffi::SQLITE_OK;
             }
-            let answer = attachments.borrow_mut().authorize(asked).transpose();
+            let answer = attached.borrow_mut().authorize(asked).transpose();
             let answer = answer.unwrap_or_else(|| heard.authorize(asked));
             answer.inspect_err(|why| refused.set(Some(*why))).unwrap_or(ffi::SQLITE_DENY)
         })));
@@ -87,6 +87,8 @@ impl Script {
             if statement.is_explain() {
                 self.finish(db, statement)?;
             } else {
+                let detached = attachments.borrow().detached();
+                ensure_unused(&detached, db, &statement)?;
                 self.change(db, statement, changes)?;
                 nested.iter_mut().try_for_each(|nested| nested.follow(db, &heard, writes))?;
             }
