@@ -78,7 +78,8 @@ impl Rank {
             let rest = earlier.label.strip_prefix(start);
             earlier.numbers.iter().take(count).eq(self.numbers.iter().take(count))
                 && !start.ends_with('.')
-                && !rest.is_some_and(|rest| rest.starts_with(|c: char| c.is_ascii_digit()))
+                && (earlier.doubtful == Some(at)
+                    || !rest.is_some_and(|rest| rest.starts_with(|c: char| c.is_ascii_digit())))
         };
         self.compare(earlier) == Some(Ordering::Equal) || self.doubtful.is_some_and(is_word)
     }

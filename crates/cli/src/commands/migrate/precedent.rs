@@ -2,7 +2,8 @@
 //!
 //! A file that a database has had can be neither changed nor renamed. So the others get it as it is, and in the same place.
 
-use std::collections::HashMap;
+use std::cmp::Ordering;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::bail;
 
@@ -25,6 +26,16 @@ pub fn follow(steps: &mut [Step], ledgers: &[&Ledger]) -> anyhow::Result<()> {
         if let Some(doubt) = open_doubt(steps, &places) {
             bail!(doubt);
         }
+        let mut orders = trusted(steps, ledgers).into_iter().map(|ledger| order(steps, ledger));
+        let is_swapped =
+            |pair: &&[&String; 2]| matches!(pair.map(|name| places.get(name)), [Some(a), Some(b)] if a > b);
+        if let Some([first, second]) =
+            orders.find_map(|order| order.array_windows().find(is_swapped).copied())
+        {
+            bail!(
+                "the databases have not all had {first} and {second} in one order; move out the one that is not numbered as the rest are"
+            );
+        }
         if let (had, [next, ..]) = steps.split_at(places.len()) {
             ensure_later(next, had.iter().map(|step| &step.name))?;
         }
@@ -38,15 +49,47 @@ pub fn follow(steps: &mut [Step], ledgers: &[&Ledger]) -> anyhow::Result<()> {
 /// The places of steps in the record that has most of them.
 fn places(steps: &[Step], ledgers: &[&Ledger]) -> HashMap<String, usize> {
     let count = |ledger: &Ledger| steps.iter().filter(|it| ledger.0.get(&it.name) == Some(&it.hash)).count();
-    let fullest = ledgers.iter().max_by_key(|ledger| count(ledger)).filter(|ledger| count(ledger) > 0);
+    let fullest = trusted(steps, ledgers)
+        .into_iter()
+        .max_by_key(|ledger| count(ledger))
+        .filter(|ledger| count(ledger) > 0);
     let place =
         |step: &Step| Some((step.name.clone(), fullest?.1.iter().position(|name| *name == step.name)?));
     steps.iter().filter_map(place).collect()
 }
 
+/// The records that have no two steps against their numbers. A tenant can write its own.
+fn trusted<'a>(steps: &[Step], ledgers: &[&'a Ledger]) -> Vec<&'a Ledger> {
+    let ranks = HashMap::<_, _>::from_iter(steps.iter().map(|step| (&step.name, Rank::of(&step.name))));
+    let is_in_order = |ledger: &&Ledger| {
+        let mut last = HashMap::new();
+        order(steps, ledger).into_iter().all(|name| {
+            let rank = &ranks[name];
+            last.insert((&rank.series, rank.is_numbered()), name).is_none_or(|earlier: &String| {
+                rank.compare(&ranks[earlier]) != Some(Ordering::Less) || doubt(name, earlier).is_some()
+            })
+        })
+    };
+    ledgers.iter().copied().filter(is_in_order).collect()
+}
+
+/// The folder's steps as a record has them.
+fn order<'a>(steps: &[Step], ledger: &'a Ledger) -> Vec<&'a String> {
+    let names = HashSet::<_>::from_iter(steps.iter().map(|step| &step.name));
+    ledger.1.iter().filter(|name| names.contains(name)).collect()
+}
+
 fn open_doubt(steps: &[Step], places: &HashMap<String, usize>) -> Option<String> {
     let is_open = |pair: &&[Step; 2]| !pair.iter().all(|step| places.contains_key(&step.name));
-    steps.array_windows().filter(is_open).find_map(|[first, second]| doubt(&first.name, &second.name))
+    steps.array_windows().filter(is_open).find_map(|[first, second]| {
+        // A new step follows all that have been applied, and need only fit those that are numbered as it is.
+        let rank = Rank::of(&second.name);
+        let is_alike =
+            |it: &&Step| places.contains_key(&it.name) && Rank::of(&it.name).compare(&rank).is_some();
+        let alike =
+            steps.iter().rfind(is_alike).filter(|_| places.contains_key(&first.name) && !is_alike(&first));
+        doubt(&alike.unwrap_or(first).name, &second.name)
+    })
 }
 
 fn doubt(first: &str, second: &str) -> Option<String> {

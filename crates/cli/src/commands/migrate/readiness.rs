@@ -56,9 +56,10 @@ pub fn survey<'a>(
     let read =
         Vec::from_iter(names.iter().zip(&ledgers).filter_map(|(name, it)| Some((name, it.as_ref().ok()?))));
     let unfinished = unfinished(admin, &read)?;
-    let neighbours = neighbours(admin, &read, steps)?;
+    let kin = kin(admin, &read, steps)?;
+    let neighbours = ahead(&kin, &read, steps);
     let (last, mut deleted) = (Rank::of(&steps[steps.len() - 1].name), BTreeMap::new());
-    let all = Vec::from_iter(read.into_iter().chain(neighbours.iter().map(|(name, ledger)| (name, ledger))));
+    let all = Vec::from_iter(read.into_iter().chain(neighbours));
     for &(name, ledger) in &all {
         deleted.extend(ledger.deleted(steps).map(|step| (step.clone(), name.clone())));
     }
@@ -73,6 +74,7 @@ pub fn survey<'a>(
         }
         !is_own
     });
+    deleted.extend(deleted_of_all(&kin, steps));
     let judge = |name, ledger: Ledger| {
         if unfinished.contains(name) {
             let why = "it is empty, since a `create --from` or an `import` has not finished; run that again, or drop it";
@@ -142,21 +144,45 @@ fn beside<'a>(
     Ok(pattern.list(admin)?.into_iter().map(|it| it.name).filter(|it| !known.contains(it)).collect())
 }
 
-/// If a record stops short of the folder's first step, steps may be missing in between. These are the databases beside
-/// it, outside the pattern, that have come the same way and gone on to that step.
-fn neighbours(
-    admin: &Admin,
+fn has(ledger: &Ledger, step: &Step) -> bool {
+    ledger.0.get(&step.name) == Some(&step.hash)
+}
+
+/// If a database has steps to take, these are the ones beside it, outside the pattern, that have had the folder's first.
+fn kin(admin: &Admin, read: &[(&Name, &Ledger)], steps: &[Step]) -> anyhow::Result<Vec<(Name, Ledger)>> {
+    let behind = read.iter().filter(|(_, ledger)| !has(ledger, &steps[steps.len() - 1]));
+    let Some((name, _)) = behind.min_by_key(|(_, ledger)| ledger.0.is_empty()) else { return Ok(Vec::new()) };
+    let names = beside(admin, name, read.iter().map(|(name, _)| *name))?;
+    let ledgers = survey::collect(&names, |name| Ledger::read(name).ok().filter(|it| has(it, &steps[0])));
+    Ok(names.into_iter().zip(ledgers).filter_map(|(name, ledger)| Some((name, ledger?))).collect())
+}
+
+/// If a record stops short of the folder's first step, steps may be missing in between. These have come the same way.
+fn ahead<'a>(
+    kin: &'a [(Name, Ledger)],
     read: &[(&Name, &Ledger)],
     steps: &[Step],
-) -> anyhow::Result<Vec<(Name, Ledger)>> {
-    let has_first = |ledger: &Ledger| ledger.0.get(&steps[0].name) == Some(&steps[0].hash);
+) -> Vec<(&'a Name, &'a Ledger)> {
     let short = read.iter().find(|(_, ledger)| !ledger.0.is_empty());
-    let Some((name, own)) = short.filter(|_| !read.iter().any(|(_, ledger)| has_first(ledger))) else {
-        return Ok(Vec::new());
+    let Some((_, own)) = short.filter(|_| !read.iter().any(|(_, ledger)| has(ledger, &steps[0]))) else {
+        return Vec::new();
     };
-    let names = beside(admin, name, read.iter().map(|(name, _)| *name))?;
-    let is_ahead =
-        |other: &Ledger| has_first(other) && own.0.iter().all(|(step, hash)| other.0.get(step) == Some(hash));
-    let ledgers = survey::collect(&names, |name| Ledger::read(name).ok().filter(is_ahead));
-    Ok(names.into_iter().zip(ledgers).filter_map(|(name, ledger)| Some((name, ledger?))).collect())
+    let is_ahead = |other: &Ledger| own.0.iter().all(|(step, hash)| other.0.get(step) == Some(hash));
+    kin.iter().filter(|(_, ledger)| is_ahead(ledger)).map(|(name, ledger)| (name, ledger)).collect()
+}
+
+/// The deleted steps before one of the folder's that several of these have had, and that none has gone past without.
+fn deleted_of_all(kin: &[(Name, Ledger)], steps: &[Step]) -> BTreeMap<String, Name> {
+    let mut deleted = BTreeMap::new();
+    for (name, ledger) in kin {
+        deleted.extend(ledger.deleted(steps).map(|step| (step.clone(), name.clone())));
+    }
+    deleted.retain(|step: &String, _| {
+        let rank = Rank::of(step);
+        let next = steps.iter().find(|it| rank.compare(&Rank::of(&it.name)) == Some(Ordering::Less));
+        let (with, without): (Vec<_>, Vec<_>) =
+            kin.iter().partition(|(_, ledger)| ledger.0.contains_key(step));
+        next.is_some_and(|next| with.len() > 1 && !without.iter().any(|(_, ledger)| has(ledger, next)))
+    });
+    deleted
 }

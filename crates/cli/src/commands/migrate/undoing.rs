@@ -17,8 +17,10 @@ const TOOLS: [&str; 9] =
     ["migrate", "goose", "rambler", "dbmate", "micrate", "mig", "direction", "sql section", "create above"];
 const DOING: &str = "up ups upgrade do forward forwards apply deploy install";
 /// These add nothing to a comment that has one of the words above.
-const FILLERS: &str = "above and begin below changes end for here it migrate migration migrations of only part run \
-                       script section sql start statements step the this to";
+const FILLERS: &str = "above and begin below block change changes code command commands ddl end file for here how if \
+                       instruction instructions it logic manual manually migrate migration migrations needed of only \
+                       optional part plan procedure queries query run script scripts section sql start statement \
+                       statements step steps strategy the this to";
 
 fn is_among(list: &str, word: &str) -> bool {
     list.split(' ').any(|it| it == word)
@@ -88,8 +90,12 @@ fn is_heading(line: &str, list: &str) -> bool {
     let said = remark(text);
     let has_word = |words: &[String]| words.iter().any(|word| is_among(list, word));
     let title = remark(text.split([':', ',', '(']).flat_map(|part| part.split(" - ")).next().unwrap_or(text));
-    let is_bare =
-        has_word(&title) && title.iter().all(|word| is_among(list, word) || is_among(FILLERS, word));
+    let adds_nothing = |word: &String| {
+        is_among(list, word) || is_among(FILLERS, word) || word.contains(|c: char| c.is_ascii_digit())
+    };
+    let is_bare = [&title, &said].iter().any(|words| has_word(words) && words.iter().all(adds_nothing));
+    let is_file_name = matches!(&said[..], [.., word, ending] if is_among(list, word) && ending == "sql")
+        && !text.contains(' ');
     let is_mark_of = |tool: &&str| {
         said.strip_prefix(&words(tool)[..]).and_then(|rest| rest.get(..1)).is_some_and(has_word)
     };
@@ -97,7 +103,11 @@ fn is_heading(line: &str, list: &str) -> bool {
     let leads = matches!(&said[..], [first, second, ..] if is_among(list, first)
         && is_among(FILLERS, second)
         && (is_set_off || is_among("up down downgrade rollback", first)));
-    is_bare || leads || TOOLS.iter().any(is_mark_of) || (text.starts_with(['+', '!', '@']) && has_word(&said))
+    is_bare
+        || is_file_name
+        || leads
+        || TOOLS.iter().any(is_mark_of)
+        || (text.starts_with(['+', '!', '@']) && has_word(&said))
 }
 
 fn marked_half(sql: &str) -> Option<&str> {
