@@ -30,6 +30,8 @@ pub struct Blame {
     pub has_more: bool,
     /// Whether the key was read as numbers, and there is also a row that has it as text.
     pub has_text_twin: bool,
+    /// The version up to which the table had another key that leads to no row, and its columns. The search ends there.
+    pub unsearched: Option<(Version, String)>,
 }
 
 /// One commit that changed a row.
@@ -98,7 +100,7 @@ pub fn blame(
     } else if other_reading == OtherReading::Likely {
         has_text_twin = !walk(true, 0)?.0.is_empty();
     }
-    if let Some((version, names)) = unsearched.filter(|_| states.is_empty()) {
+    if let Some((version, names)) = unsearched.as_ref().filter(|_| states.is_empty()) {
         return Err(Error::Unanswerable(format!(
             "{table} has no row with the key {} after version {version}; until then its key was ({names}), so give one of those, up to that version",
             key.join(", ")
@@ -120,7 +122,12 @@ pub fn blame(
         follows_gap: since <= last_recovered && gaps.iter().any(|gap| gap.resumes == since),
         is_recovered: since <= last_recovered,
     };
-    Ok(Blame { changes: states.into_iter().zip(commits).map(change).collect(), has_more, has_text_twin })
+    Ok(Blame {
+        changes: states.into_iter().zip(commits).map(change).collect(),
+        has_more,
+        has_text_twin,
+        unsearched,
+    })
 }
 
 /// Whether a key would mean another row if it were taken as text, just as it was typed.
@@ -169,7 +176,9 @@ impl Walk<'_> {
                         if !self.is_text {
                             self.unsearched.get_or_insert_with(|| (newest, table.key_names().join(", ")));
                         }
-                        self.note(oldest, None);
+                        // The row may have been deleted at any earlier time, and only a search of each version could tell.
+                        self.note(*versions.start(), None);
+                        break;
                     }
                 }
                 None => {
@@ -255,7 +264,7 @@ impl Walk<'_> {
                 sort.compare_encoded(&row.values[*at].as_value(), &value.as_value(), Encoding::Utf8).is_eq()
             };
             if sought.iter().all(has) && found.replace(row).is_some() {
-                if self.states.len() >= self.limit {
+                if self.states.len() + 1 >= self.limit {
                     return Ok(None);
                 }
                 return Err(Error::Unanswerable(format!(

@@ -34,12 +34,18 @@ pub fn run(Args { name, table, key, until, limit, format }: Args) -> anyhow::Res
     let searching = output::spinner("searching");
     // One more than is shown, to say what the last of them changed.
     let wanted = limit.map_or(usize::MAX, |limit| limit.saturating_add(1));
-    let Blame { changes, has_text_twin, .. } =
+    let Blame { changes, has_text_twin, unsearched, .. } =
         blame(admin()?.inspect(name.as_str())?, &table, &key, until, wanted)?;
     drop(searching);
     if has_text_twin {
         output::complain(format!(
             "{table} also has a row with that key as text; name it in quotes, as in \"'7'\""
+        ));
+    }
+    if let Some((version, columns)) = unsearched.filter(|_| limit.is_none_or(|limit| changes.len() <= limit))
+    {
+        output::complain(format!(
+            "versions up to {version} were not searched, since the key of {table} was ({columns}); give one of those, with --until {version}"
         ));
     }
     let shown = changes.iter().enumerate().take(limit.unwrap_or(usize::MAX));
