@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::integer::{read_u16, read_u32, read_varint};
+use crate::integer::{push_varint, read_u16, read_u32, read_varint};
 use crate::row::{Chain, Row};
 use crate::{Page, PageNo, header};
 
@@ -251,6 +251,21 @@ impl<'a> Node<'a> {
             block = read_u16(self.bytes, block).filter(|next| *next == 0 || *next > block)?;
         }
         Some(page)
+    }
+
+    /// A table's divider may be the rowid of a row that is gone. This is its place in the page, and bytes of the same length that
+    /// do as well and tell only of `last`, which is the highest rowid before it.
+    pub fn plain_divider(&self, index: usize, last: i64) -> Option<(usize, Vec<u8>)> {
+        let place = self.body_range(index).filter(|_| self.kind == Kind::Interior(Tree::Table))?;
+        let old = read_varint(self.bytes, place.start)?.0 as i64;
+        let least_of_its_length = match place.len() {
+            _ if old < 0 => i64::MIN,
+            1 => 0,
+            length => 1 << (7 * (length - 1)),
+        };
+        let (new, mut bytes) = (last.max(least_of_its_length), Vec::new());
+        push_varint(&mut bytes, new as u64);
+        (new <= old).then_some((place.start, bytes))
     }
 
     /// What one cell holds.
