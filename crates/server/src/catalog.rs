@@ -62,6 +62,11 @@ fn unnamed(first: &Group, id: DatabaseId, at: Timestamp) -> Key<'_, Freed> {
     Key::new(&first.records, format!("unnamed/{id}/{at}"))
 }
 
+/// The latest date of any drop of a name.
+fn last_drop<'a>(first: &'a Group, name: &Name) -> Key<'a, Timestamp> {
+    Key::new(&first.records, format!("lastdrop/{:.32}", blake3::hash(name.as_str().as_bytes()).to_hex()))
+}
+
 /// The records of names, in the first group, and the signposts that repeat them in the others.
 pub struct Catalog {
     groups: Arc<Groups>,
@@ -161,6 +166,14 @@ impl Catalog {
         }
     }
 
+    /// Dates a new drop after all others of its name, whatever the clock says. Only the dates outlast a recovery.
+    pub async fn with_next_date(&self, listing: &Listing, mut dropped: Dropped) -> Result<Dropped, Refusal> {
+        if let Some(last) = last_drop(&self.groups.first(), &listing.name).get().await? {
+            dropped.at = dropped.at.max(Timestamp(last.0.saturating_add(1)));
+        }
+        self.with_unused_date(listing.id, dropped).await
+    }
+
     /// Gives a new drop a date that no earlier one of this database had, or it would seem to have been undone already.
     pub async fn with_unused_date(&self, id: DatabaseId, mut dropped: Dropped) -> Result<Dropped, Refusal> {
         let first = self.groups.first();
@@ -175,6 +188,13 @@ impl Catalog {
         let first = self.groups.first();
         let key = key(&first, listing.name.as_str());
         let done = unnamed(&first, listing.id, at);
+        let latest = last_drop(&first, &listing.name);
+        loop {
+            let known = latest.get().await?;
+            if known >= Some(at) || latest.swap(known.as_ref(), Some(&at)).await? {
+                break;
+            }
+        }
         match key.get().await?.filter(|named| named.id == listing.id) {
             Some(named) => {
                 let count = Some(Count::of(&self.groups, &listing.name).await?.value());

@@ -57,7 +57,7 @@ impl Node {
     /// Drops a database so that it can be brought back.
     pub async fn discard(&self, owner: &Arc<Owner>) -> Result<(), Refusal> {
         let dropped =
-            self.catalog.with_unused_date(owner.ownership().listing.id, owner.history().drop_now()).await?;
+            self.catalog.with_next_date(&owner.ownership().listing, owner.history().drop_now()).await?;
         self.give_up(owner, OwnershipState::Discarding(dropped)).await
     }
 

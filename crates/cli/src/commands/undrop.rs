@@ -7,6 +7,8 @@ use crate::output;
 
 /// An application that creates what is missing may take the name again at once.
 const REPLACEMENTS: usize = 5;
+/// By how many microseconds two sound clocks may differ.
+const SKEW: i64 = 5_000_000;
 
 /// Bring back a dropped database, with its history
 #[derive(clap::Args)]
@@ -101,12 +103,21 @@ fn choose(
         return Ok(last.clone());
     }
     let orders: Option<Vec<_>> = all.iter().map(|it| admin.order_of(it)).collect::<Result<_, _>>()?;
-    // A drop that an earlier release or a recovery made has only its date, and a clock may have been wrong.
-    let last = orders.into_iter().flatten().zip(&all).max_by_key(|(order, it)| (*order, it.at));
-    last.map(|(_, last)| last.clone()).with_context(|| {
-        format!(
-            "several dropped databases are named {name}, and since a recovery or an upgrade it is not known which was \
-             the last; choose one with --id, from `pagefold list --dropped`"
-        )
-    })
+    // Only a drop that an earlier release or a recovery made is judged by its date. Those of one name only rise.
+    if let Some((_, last)) = orders.into_iter().flatten().zip(&all).max_by_key(|(order, it)| (*order, it.at))
+    {
+        return Ok(last.clone());
+    }
+    ensure!(
+        has_come(admin, last.at),
+        "a drop of {name} is dated in the future, so it is not clear which was the last; choose one with --id, \
+         from `pagefold list --dropped`"
+    );
+    Ok(last.clone())
+}
+
+/// Whether a date has come, by this machine's clock or else by the cluster's.
+fn has_come(admin: &Admin, date: Timestamp) -> bool {
+    let is_by = |now: i64| i128::from(date.0) <= i128::from(now) + i128::from(SKEW);
+    is_by(jiff::Timestamp::now().as_microsecond()) || admin.date().is_ok_and(|now| is_by(now.0 as i64))
 }

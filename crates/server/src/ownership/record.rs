@@ -468,9 +468,9 @@ impl Node {
         let drop = async {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let state = match request {
-                Manage::Discard => {
-                    OwnershipState::Discarding(self.catalog.with_unused_date(database, dropped).await?)
-                }
+                Manage::Discard => OwnershipState::Discarding(
+                    self.catalog.with_next_date(&ownership.listing, dropped).await?,
+                ),
                 _ => OwnershipState::Dropping,
             };
             // A write that timed out may have marked the ownership record all the same.
