@@ -10,7 +10,7 @@
 
 **Test.** `a_commit_that_the_store_never_took_is_to_be_sent_again`.
 
-**Cost.** If a store goes on refusing, a commit fails only after its whole timeout.
+**Cost.** If a store stays out of reach, a commit fails only after its whole timeout.
 
-**Undone.** A store that is full refuses in the same way. Its commits then waited for the whole timeout, and lost the reason, which failed `a_full_disk_refuses_commits_and_loses_nothing`.
-The store must first tell "not reached" from "refused" by type. Until then `failover/commit_gives_up_early_in_outage` is expected to fail.
+**A first form was undone.** A store that is full refuses in the same way. Its commits then waited for the whole timeout, and lost the reason, which failed `a_full_disk_refuses_commits_and_loses_nothing`.
+The store now tells `Unreached` from `Refused`, and only the first is tried again. `failover/commit_gives_up_early_in_outage` passes with that.

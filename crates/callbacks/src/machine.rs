@@ -159,6 +159,11 @@ impl<H: HostView> Machine<H> {
         Some((failure, Recovery::before_statement(host)))
     }
 
+    /// One is starting that has been made to fail, and so needs no other stopping.
+    pub fn note_failing_start(&mut self, statement: H::Statement<'_>) {
+        self.stepping = Some(statement.id());
+    }
+
     /// The statements that were busy and had better be reset, now that the application is `starting` another.
     /// `is_reserved` says that one of its Pagefold databases is open for writing.
     pub fn stalled<'a>(

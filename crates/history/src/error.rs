@@ -36,7 +36,9 @@ impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Damaged(what) => Self::Damaged(format!("in the commit store, {what}")),
-            StoreError::Refused(_) | StoreError::Unknown(_) => Self::Unavailable(error.to_string()),
+            StoreError::Refused(_) | StoreError::Unreached(_) | StoreError::Unknown(_) => {
+                Self::Unavailable(error.to_string())
+            }
         }
     }
 }

@@ -50,7 +50,7 @@ pub enum Fate {
     /// It is durable.
     Durable,
     /// It was not made, and never will be.
-    Refused(String),
+    Refused(StoreError),
     /// Only the next owner, having fenced this one, can tell.
     Unknown,
 }
@@ -268,10 +268,7 @@ async fn insist(store: &dyn CommitStore, batches: &[Batch], mut in_doubt: bool) 
                 in_doubt |= matches!(error, StoreError::Unknown(_));
                 if Instant::now() > give_up {
                     tracing::warn!(%error, "gave up on a write to the log");
-                    return vec![
-                        if in_doubt { Fate::Unknown } else { Fate::Refused(error.to_string()) };
-                        batches.len()
-                    ];
+                    return vec![if in_doubt { Fate::Unknown } else { Fate::Refused(error) }; batches.len()];
                 }
                 sleep(RETRY_PAUSE).await;
             }

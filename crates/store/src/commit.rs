@@ -90,6 +90,9 @@ pub enum StoreError {
     /// Nothing was written, and nothing will be.
     #[error("the commit store refused: {0}")]
     Refused(String),
+    /// The same, since the store could not be asked. That is an outage, and may pass.
+    #[error("the commit store refused: {0}")]
+    Unreached(String),
     /// A write may have been made, or may yet be.
     #[error("the commit store did not answer: {0}")]
     Unknown(String),

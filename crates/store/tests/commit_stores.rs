@@ -230,5 +230,5 @@ fn the_embedded_store_has_its_name_only_once_it_is_whole() {
 #[tokio::test]
 async fn a_write_that_never_left_is_refused_rather_than_unknown() {
     let outcome = Etcd::new("http://127.0.0.1:1").unwrap().write(vec![write(&[], &[put("a", "1")])]).await;
-    assert!(matches!(outcome, Err(StoreError::Refused(_))), "{outcome:?}");
+    assert!(matches!(outcome, Err(StoreError::Unreached(_))), "{outcome:?}");
 }

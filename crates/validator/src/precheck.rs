@@ -23,6 +23,8 @@ pub struct Precheck {
     /// For each range that was found to hold its rows: its place in the commit's list, and the pages that show it.
     ranges: Vec<(usize, Vec<PageNo>)>,
     trees: Vec<EditedTree>,
+    /// Pages of `sqlite_sequence` as of the commit's snapshot, which the [`Past`] may no longer have.
+    pub sequence_pages: Vec<(PageNo, Page)>,
 }
 
 /// All of a commit's changes to one tree, which took no new page.

@@ -39,7 +39,7 @@ impl Validator {
             return Ok(());
         }
         let changes_schema = proposal.changes_schema();
-        let Proposal { footprint, writes, staged, rows, .. } = proposal;
+        let Proposal { footprint, writes, staged, rows, precheck, .. } = proposal;
         let fixed = &*staged | &footprint.freed | &footprint.allocated;
         if footprint.opaque || !rows.changes.is_empty() || !fixed.is_disjoint(&used.pages) {
             return Err(conflict);
@@ -48,6 +48,7 @@ impl Validator {
             let own = writes.iter().find(|it| it.number == page).and_then(|it| it.before.clone());
             let unchanged = || self.newest(page, past).filter(|_| is_its(page) && !stale.contains(&page));
             own.or_else(|| past.page(page, footprint.snapshot))
+                .or_else(|| precheck.sequence_pages.iter().find(|it| it.0 == page).map(|it| it.1.clone()))
                 .or_else(unchanged)
                 .ok_or(tree::Error::Missing(page))
         });

@@ -331,20 +331,15 @@ impl TransactionContext<'_> {
         }
     }
 
-    /// Asks what has become of an attempt, at least until it has expired, which it does after `life`.
+    /// Asks what has become of an attempt. If no server answers, that goes on until its `life` is over.
     fn resolve(&mut self, file: &FileState, id: CommitId, life: Duration) -> Result<Answer, Error> {
         let (database, epoch) = (self.session.remote.database(), self.session.epoch);
         let attempt = Sent { database, id, snapshot: file.snapshot().version, epoch };
         let timeout = self.session.process.network.timeout;
         let mut deadline = Deadline::after(life.max(timeout.saturating_mul(2)).saturating_add(timeout));
-        let answer = loop {
-            match self.session.remote.ask_until(&attempt.question(), &mut deadline) {
-                // After any other error the attempt has been barred, or would be refused for the same reason.
-                Err(Error::Unavailable(reason)) if deadline.retry(&reason).is_ok() => {}
-                answer => break answer,
-            }
-        };
-        answer
+        self.session
+            .remote
+            .ask_until(&attempt.question(), &mut deadline)
             .inspect_err(|_| self.session.process.unsettled.add(attempt))
             .map_err(|error| Error::Unknown(error.to_string()))
     }

@@ -340,6 +340,8 @@ pub async fn bounded<T>(call: impl Future<Output = Result<T, StoreError>>) -> Re
     let result = result.unwrap_or_else(|_| Err(StoreError::Unknown(format!("it took over {TIMEOUT:?}"))));
     result.map_err(|error| match error {
         StoreError::Damaged(_) => crate::refusal::damaged(error.to_string()),
-        StoreError::Refused(_) | StoreError::Unknown(_) => Refusal::Later(error.to_string()),
+        StoreError::Refused(_) | StoreError::Unreached(_) | StoreError::Unknown(_) => {
+            Refusal::Later(error.to_string())
+        }
     })
 }

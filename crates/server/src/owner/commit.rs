@@ -9,7 +9,7 @@ use pagefold_history::{Change, Commit, History, Record};
 use pagefold_protocol::transaction::{Answer, Changes, Snapshot};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_sequencer::{Effects, Request, Rewrite};
-use pagefold_store::{MAX_WRITE_BYTES, Write};
+use pagefold_store::{MAX_WRITE_BYTES, StoreError, Write};
 
 use super::old_writers::{all_pages_of, is_old};
 use super::turns::now;
@@ -219,7 +219,9 @@ impl Batch {
             if let Fate::Refused(reason) = fate {
                 // Only to those who sent the commits. To one who asks after a commit, a refusal says nothing.
                 let senders = state.unsaved.receipts.drain(..).filter_map(|it| it.askers.into_iter().next());
-                let refusal = Refusal::Unavailable(format!("nothing was saved: {reason}"));
+                let refuse =
+                    if let StoreError::Unreached(_) = reason { Refusal::Later } else { Refusal::Unavailable };
+                let refusal = refuse(format!("nothing was saved: {reason}"));
                 senders.for_each(|(reply, _)| reply.refuse(refusal.clone()));
             }
             owner.stop_locked(&mut state);

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use pagefold_format::{PageNo, PageSet, Shape};
+use pagefold_format::{Page, PageNo, PageSet, Shape};
 use pagefold_history::{MOST_LISTED_FREE, Staged, Stored, offload};
 use pagefold_protocol::conditions::{Bases, Conditions};
 use pagefold_protocol::protection::{MOST_BYTES_BESIDE_DISCARDED, may_discard};
@@ -25,6 +25,8 @@ use crate::reply::Reply;
 
 /// A commit with more stale pages than this isn't worth the reading. It will lose.
 const MOST_TO_RECONCILE: usize = 64;
+/// A commit keeps up to so many pages of `sqlite_sequence` while it waits. That is enough for a thousand tables.
+const MOST_SEQUENCE_PAGES: usize = 8;
 /// A commit whose pages come to more than this is unpacked and judged on a thread of its own.
 const LARGE_BYTES: usize = 2 << 20;
 /// By how much a delta that simply spells its page out is longer than the page, and a little more.
@@ -35,6 +37,8 @@ const LONGEST_OVERHEAD: usize = 16;
 struct Context {
     /// The snapshot's version of each of [`replaced`].
     bases: Vec<Option<Stored>>,
+    /// The same for [`sequence_pages`], unless they are cached.
+    sequence_pages: Vec<(PageNo, Page)>,
     staged: Option<Staged>,
     conditions: Conditions,
     /// What it will take of the log.
@@ -95,6 +99,8 @@ impl Owner {
         let is_large = bytes > LARGE_BYTES;
         if (commit.batches, pause, is_large) == (0, None, false)
             && self.forgotten_since(snapshot).is_none()
+            && sequence_pages(&context.conditions)
+                .all(|page| self.history.versions().cached(page, snapshot).is_some())
             && let Some(bases) =
                 replaced(&commit).map(|page| self.history.versions().cached(page, snapshot)).collect()
         {
@@ -165,6 +171,11 @@ impl Owner {
         context.bases = read(replaced(commit).collect(), snapshot).await?;
         // Validation does no I/O, so what it will compare is brought into memory first.
         self.load_older_changes(snapshot).await;
+        let stored = read(sequence_pages(&context.conditions).collect(), snapshot).await?;
+        context.sequence_pages = sequence_pages(&context.conditions)
+            .zip(stored)
+            .filter_map(|(number, it)| Some((number, it?.page)))
+            .collect();
         let stale = self.state.lock().sequencer.validator().stale(snapshot, reads, &InMemory(self));
         if stale.len() <= MOST_TO_RECONCILE {
             for version in [snapshot, self.history.head().version] {
@@ -183,7 +194,7 @@ impl Owner {
         reply: Reply,
     ) {
         let (id, seen) = (commit.id, commit.seen);
-        let Context { bases, staged, conditions, room } = context;
+        let Context { bases, sequence_pages, staged, conditions, room } = context;
         if let Err(refusal) = check_bases(&conditions.bases, replaced(&commit), &bases) {
             return reply.refuse(refusal);
         }
@@ -197,6 +208,7 @@ impl Owner {
                 let head = self.history.head();
                 proposal.precheck =
                     Precheck::new(&proposal.rows, head.version, head.shape.page_size, &InMemory(self));
+                proposal.precheck.sequence_pages = sequence_pages;
                 let waiter = Waiter { room, ..Waiter::new(caller, reply, seen) };
                 self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form, zeroed }), waiter);
             }
@@ -266,6 +278,11 @@ pub(super) fn check_bases(
     Err(Refusal::Invalid(format!(
         "the commit was made from another content of page {number} than the database has; nothing was saved, and this is a bug in Pagefold"
     )))
+}
+
+/// The pages of `sqlite_sequence` that a merge would read as of the commit's snapshot, within reason.
+fn sequence_pages(conditions: &Conditions) -> impl Iterator<Item = PageNo> {
+    conditions.sequences.iter().flat_map(|used| &used.pages).take(MOST_SEQUENCE_PAGES).map(PageNo)
 }
 
 /// The pages that a commit rewrites and then those that it frees, apart from what it has staged.

@@ -113,6 +113,7 @@ impl Database {
         if self.host.is_some_and(is_ahead)
             && self.machine.check().is_ok()
             && !self.another_is_written()
+            && !self.host.as_ref().is_some_and(may_be_half_undone)
             && self.connection.check_lock().is_ok()
         {
             let is_main = |host: Host| host.schemas().next().is_some_and(|main| main.is_this_file());
@@ -127,11 +128,23 @@ impl Database {
         }
         self.commit(header).map_err(|failure| {
             // A retry would write the local file twice.
-            let why = if behind.is_some() { HALF_SAVED } else { NOT_KEPT_OPEN };
-            let failure = behind
+            let is_saved = |it: Schema<'_>| it.is_writing() && !it.can_be_undone();
+            let failure = match behind
                 .or(self.host.filter(Host::forbids_busy_sync))
                 .filter(|_| failure.code == ffi::BUSY)
-                .map_or(failure, |host| self.machine.end_at_commit(&host, ffi::IOERR_WRITE, why));
+            {
+                Some(host) if behind.is_some() && host.earlier_files().any(is_saved) => {
+                    self.machine.end_at_commit(&host, ffi::IOERR_WRITE, HALF_SAVED)
+                }
+                Some(host) if host.forbids_busy_sync() => {
+                    self.machine.end_at_commit(&host, ffi::IOERR_WRITE, NOT_KEPT_OPEN)
+                }
+                Some(host) => {
+                    let failure = Failure { code: ffi::BUSY_SNAPSHOT, ..failure };
+                    self.machine.confirmation_failed(Some(&host), failure, true)
+                }
+                None => failure,
+            };
             self.note_unsaved(failure)
         })
     }
@@ -260,10 +273,10 @@ impl Database {
             // The commit that first makes the pointer maps has no lock. It too must directly follow its snapshot.
             self.connection.insist_on_lock();
         }
-        if self.host.as_ref().is_some_and(may_be_half_undone) {
+        // One that has waited for the second phase was checked at its sync, while it still had its journal.
+        if !self.waits_for_second_phase && self.host.as_ref().is_some_and(may_be_half_undone) {
             return Err(Failure::new(ffi::ERROR, NO_JOURNAL));
         }
-        // One that has waited for the second phase was checked at its sync, while it still had its journal.
         if !self.waits_for_second_phase && self.another_is_written() {
             return Err(Failure::new(ffi::ERROR, TWO_DATABASES));
         }

@@ -6,7 +6,7 @@ use pagefold_callbacks::{During, Failure, HostView, Recovery, StatementView};
 use pagefold_client::Error;
 
 use super::Database;
-use crate::file::Contents;
+use crate::file::{Contents, is_applications_statement};
 use crate::host::{Host, Statement};
 use crate::locking::Named;
 use crate::runtime::Habit;
@@ -55,16 +55,55 @@ impl Database {
         self.stop(statement, error)
     }
 
+    /// Makes a statement busy for a conflict that SQLite may have hidden as it was prepared. Says whether it has.
+    pub(super) fn stop_if_untold(&mut self, host: &Host, statement: Statement<'_>) -> bool {
+        let is_due = is_applications_statement()
+            && self.may_be_untold
+            && !statement.looks_like_a_modules()
+            && std::mem::take(&mut self.may_be_untold)
+            && !(host.autocommit()
+                || statement.commits()
+                || statement.rolls_back()
+                || statement.has_verb(&["pragma"]));
+        if !is_due {
+            return false;
+        }
+        let Err(error @ (Error::Busy(_) | Error::Conflict { .. })) = self.machine.check() else {
+            return false;
+        };
+        let is_stopped = self.make_fail(host, statement, Failure::of(&error, During::Commit));
+        if is_stopped {
+            self.machine.note_failing_start(statement);
+        }
+        is_stopped
+    }
+
+    /// Has a statement that is starting fail and do nothing, if that can be done.
+    fn make_fail(&mut self, host: &Host, statement: Statement<'_>, failure: Failure) -> bool {
+        let fails = host.is_heard() && statement.set_failure(Some(failure.code));
+        if fails {
+            self.failing = Some(statement.id());
+            self.failed(failure);
+        }
+        fails
+    }
+
     /// The statement is busy if it can be made so, since applications retry nothing else.
     fn stop(&mut self, statement: Statement<'_>, error: Error) -> Option<Recovery> {
         let (host, is_news) = (self.host?, self.machine.check().is_ok());
         let failure = Failure::of(&error, During::Commit);
-        self.machine.fail(error);
-        if is_news && host.is_sure_to_hear_end() && statement.set_failure(Some(failure.code)) {
-            self.failing = Some(statement.id());
-            self.failed(failure);
+        if is_news && self.make_fail(&host, statement, failure) {
+            self.machine.fail(error);
             return None;
         }
+        if is_news && !self.connection.has_inconsistent_cache() {
+            // It is busy at the first page that SQLite asks for, or else its commit is.
+            host.release_memory();
+            self.needs_every_read |= !self.hears_every_read;
+            self.machine.heed(Err(error));
+            return None;
+        }
+        self.machine.fail(error);
         let (failure, recovery) = self.machine.note_start(&host, statement)?;
         self.failed(failure);
         Some(recovery)

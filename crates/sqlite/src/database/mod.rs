@@ -62,6 +62,8 @@ pub struct Database {
     pub may_keep_by_version: bool,
     /// Whether the tripwire has found a step unheard, and could not mend that.
     has_missed_step: bool,
+    /// Whether the last failure came as SQLite loaded the schema or the statistics, where it may ignore one.
+    may_be_untold: bool,
     hearing: Hearing,
     mailbox: Mailbox,
     /// The `COMMIT` that has begun with this database still empty, beside another of Pagefold's.
@@ -148,6 +150,7 @@ impl Database {
             may_have_measure: false,
             may_keep_by_version: false,
             has_missed_step: false,
+            may_be_untold: false,
             hearing: Hearing::default(),
             mailbox: Mailbox::default(),
             blank_at: None,

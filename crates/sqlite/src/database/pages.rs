@@ -308,6 +308,7 @@ impl Contents for Database {
 
     fn failed(&mut self, failure: Failure) {
         self.host.inspect(|host| self.machine.note_failure(host));
+        self.may_be_untold = self.host.is_some_and(|host| host.is_loading_schema());
         self.last_error = failure.message;
     }
 

@@ -223,6 +223,9 @@ impl Database {
                 self.may_lack_journal |=
                     self.is_unguarded && statement.asks_for_journal_mode(&["o", "of", "off"]);
                 self.check_lock_before(statement, &host);
+                if self.stop_if_untold(&host, statement) {
+                    return None;
+                }
                 let (failure, recovery) = self.machine.note_start(&host, statement)?;
                 self.failed(failure);
                 return Some(recovery);

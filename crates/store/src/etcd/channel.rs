@@ -49,7 +49,8 @@ pub enum Failure {
 impl From<Failure> for StoreError {
     fn from(failure: Failure) -> Self {
         match failure {
-            Failure::NotSent(why) | Failure::Rejected(why) => Self::Refused(why),
+            Failure::NotSent(why) => Self::Unreached(why),
+            Failure::Rejected(why) => Self::Refused(why),
             Failure::InDoubt(why) => Self::Unknown(why),
         }
     }

@@ -109,7 +109,7 @@ impl Vigil {
         let is_unbroken = old.is_unbroken().await;
         if !is_unbroken && renewed.iter().all(Option::is_none) {
             // The group may only be paused or cut off, and then the old connections will answer again.
-            return Err(StoreError::Refused("no member of etcd answers and has a leader".into()));
+            return Err(StoreError::Unreached("no member of etcd answers and has a leader".into()));
         }
         let mut watch = self.watch.lock();
         if watch.breaks == old.breaks && is_unbroken {

@@ -11,6 +11,8 @@ struct Counted {
     store: Arc<Memory>,
     writes: AtomicUsize,
     failed: AtomicUsize,
+    /// Whether it turns every write away.
+    is_down: std::sync::atomic::AtomicBool,
     /// How long each of the next writes is on its way, the last first.
     delays: parking_lot::Mutex<Vec<Duration>>,
 }
@@ -26,6 +28,9 @@ impl CommitStore for Counted {
     }
 
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
+        if self.is_down.load(Relaxed) {
+            return Err(StoreError::Unreached("down".into()));
+        }
         self.writes.fetch_add(1, Relaxed);
         let delay = self.delays.lock().pop();
         let Some(delay) = delay else { return self.store.write(writes).await };
@@ -119,4 +124,17 @@ async fn a_lock_can_be_reclaimed_from_the_next_owner_until_its_commit_is_durable
     assert_eq!(owner.history().head().version, Version(1));
     client.assert_saved().await;
     assert!(!has_generation_after(8).await);
+}
+
+#[tokio::test]
+async fn a_commit_that_the_store_never_took_is_to_be_sent_again() {
+    let (store, stores) = (Arc::<Counted>::default(), Stores::new());
+    let node = unannounced(&stores, "a", vec![store.clone()]);
+    node.announce().await.unwrap();
+    let mut client = Client::connect(&node, Arc::default());
+    let database = client.create("shop").await;
+    store.is_down.store(true, Relaxed);
+    client.send(Request::Transaction(database, Handle(0), Step::Commit(resize(1, 1))));
+    let answer = client.receive().await;
+    assert!(matches!(answer, Err(Refusal::Later(_))), "{answer:?}");
 }
