@@ -15,12 +15,12 @@ impl Admin {
     /// What is stored of a database, unless its owner is of a release that can't say.
     pub fn storage(&self, name: &str) -> Result<Option<Report>, Error> {
         let network = &self.client.process()?.network;
-        if Remote::open(network, &name.parse()?, false, |remote, _| Ok(remote.version()))?
-            < ProtocolVersion::V5
-        {
-            return Ok(None);
-        }
-        Ok(Some(self.ask_of_storage(name, storage::Request::Describe)?.1))
+        Remote::open(network, &name.parse()?, false, |remote, _| {
+            match self.ask_of_storage(name, storage::Request::Describe) {
+                Err(_) if remote.known_version().is_some_and(|it| it < ProtocolVersion::V5) => Ok(None),
+                answer => Ok(Some(answer?.1)),
+            }
+        })
     }
 
     /// Moves a database's history to a cell, and waits for that.

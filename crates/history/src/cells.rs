@@ -83,7 +83,18 @@ impl History {
         let store = &*self.archive.packs.store;
         let Some(here) = store.measure_space(self.group_for_layers()).await else { return Ok(()) };
         // A move that was asked for goes on while its layers fit.
-        let is_moving = self.choose_to_move(&self.manifest()).is_some_and(|it| it.bytes <= here.for_layers());
+        let fits = self.choose_to_move(&self.manifest()).map(|layer| layer.bytes <= here.for_layers());
+        // A layer that is being copied has taken some of its room already.
+        if fits == Some(false) && self.maintenance.rewriting.try_lock().is_ok() {
+            self.give_up_move(self.cell()).await?;
+            let Some(there) = store.measure_space(self.group_for_layers()).await else { return Ok(()) };
+            return self.leave_if_short(there, false).await;
+        }
+        self.leave_if_short(here, fits == Some(true)).await
+    }
+
+    async fn leave_if_short(&self, here: Space, is_moving: bool) -> Result<(), Error> {
+        let store = &*self.archive.packs.store;
         let is_short = here.is_nearly_full() && !is_moving || self.is_short_of_room();
         if !is_short || store.cell_count() == 1 || !(self.archive.options.may_reshape)() {
             return Ok(());
@@ -98,6 +109,12 @@ impl History {
         if cells.iter().any(|(_, there)| !there.is_nearly_full()) {
             cells.retain(|(_, there)| !there.is_nearly_full());
         }
+        if here == Space::CLOSED
+            && let Ok([successor, ..]) = store.successors(self.group_for_layers()).await.as_deref()
+            && cells.iter().any(|(cell, _)| *cell == store.cell_of_group(*successor))
+        {
+            cells.retain(|(cell, _)| *cell == store.cell_of_group(*successor));
+        }
         // At random, or all of a cell's databases would fill the same one next.
         let Some((cell, _)) = fastrand::choice(cells) else { return Ok(()) };
         tracing::warn!(database = %self.id, "cell {} is nearly full, so new layers go to cell {cell}", self.cell());
@@ -111,17 +128,40 @@ impl History {
             || Error::Invalid(format!("there is no cell {cell}; the last is {}", store.cell_count() - 1));
         let space = store.measure_space(store.group_in(cell).ok_or_else(no_cell)?).await;
         let space = space.ok_or_else(|| Error::Invalid(format!("cell {cell} does not answer")))?;
-        let no_room = || Error::Invalid(format!("cell {cell} has too little room for the database"));
+        let no_room = || {
+            Error::Invalid(match store.group_in(cell).and_then(|group| store.space(group)) {
+                Some(Space::CLOSED) => format!("cell {cell} is being retired"),
+                _ => format!("cell {cell} has too little room for the database"),
+            })
+        };
         let bytes: u64 = self.outside(&self.manifest(), cell).map(|it| it.bytes).sum();
         if space.for_layers() < bytes + space::LEFT_BY_COMMITS + self.archive.unfolded(self.cell()) {
             return Err(no_room());
         }
         let folded = self.manifest().folded.version;
         self.use_cell(cell, true).await?;
-        Box::pin(self.tidy_now(Wanted::Now)).await?;
+        if let Err(error) = Box::pin(self.tidy_now(Wanted::Now)).await {
+            _ = self.give_up_move(cell).await;
+            return Err(error);
+        }
         // Newer layers may have gone on to a cell with more room by now.
-        let has_arrived = self.outside(&self.manifest(), cell).all(|layer| layer.first > folded);
-        if has_arrived || self.cell() == cell { Ok(()) } else { Err(no_room()) }
+        let manifest = self.manifest();
+        if self.cell() == cell || self.outside(&manifest, cell).all(|layer| layer.first > folded) {
+            Ok(())
+        } else if manifest.extras.cells.gathers {
+            Err(Error::Invalid(format!("a later move has taken the database to cell {}", self.cell())))
+        } else {
+            Err(no_room())
+        }
+    }
+
+    /// Ends a move to `cell` that is unfinished. New layers go to where the rest of the history is.
+    async fn give_up_move(&self, cell: usize) -> Result<(), Error> {
+        let rest = self.choose_to_move(&self.manifest()).map(|layer| self.cell_of(&layer));
+        match rest.filter(|_| self.cell() == cell) {
+            Some(rest) => self.use_cell(rest, false).await,
+            None => Ok(()),
+        }
     }
 
     async fn use_cell(&self, cell: usize, gathers: bool) -> Result<(), Error> {

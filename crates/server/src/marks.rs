@@ -648,6 +648,18 @@ impl PackStore for Marked {
         self.store.delete(name).await
     }
 
+    async fn check_writable(&self, group: u16) -> Result<(), PackError> {
+        // A group that is nobody's home has no original to answer for it.
+        if let Some(finding @ (Finding::Taken | Finding::MayBeTaken)) = self.findings.lock().get(&self.home) {
+            finding.clone().mark()?;
+        }
+        self.mark_to_change(&format!("{}/", Locator::start_of(group))).await.map(drop)
+    }
+
+    async fn successors(&self, group: u16) -> Result<Vec<u16>, PackError> {
+        self.store.successors(group).await
+    }
+
     fn may_be_unmounted(&self) -> bool {
         self.store.may_be_unmounted()
     }

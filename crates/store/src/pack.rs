@@ -78,6 +78,11 @@ pub trait PackStore: Send + Sync + 'static {
     /// Removes a pack, if it exists.
     async fn delete(&self, name: &str) -> Result<(), PackError>;
 
+    /// Fails unless this process may change a commit group's cell. Nothing else guards what [`Self::cell`] gives.
+    async fn check_writable(&self, _group: u16) -> Result<(), PackError> {
+        Ok(())
+    }
+
     /// Whether another store can take its place while it is open, as when a folder's mount goes.
     fn may_be_unmounted(&self) -> bool {
         false

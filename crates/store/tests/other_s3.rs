@@ -98,6 +98,19 @@ async fn a_listing_has_our_empty_objects_and_nobodys_folder_markers() {
 }
 
 #[tokio::test]
+async fn a_page_that_is_no_listing_is_not_an_empty_one() {
+    let pages =
+        ["", "ok", "<html><p>Back soon</p></html>", "<Error><Code>Oops</Code></Error>", "<ListBucketResult>"];
+    for page in pages {
+        let store = bucket(1, move |_| (200, page.into()));
+        let (objects, folders) = tokio::join!(store.list(""), store.folders());
+        assert!(objects.is_err() && folders.is_err(), "{page}");
+    }
+    let store = bucket(1, |_| (200, "<?xml version='1.0'?>\n<ListBucketResult xmlns='x'/>".into()));
+    assert_eq!(store.list("").await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn a_listing_that_is_cut_short_with_no_way_on_is_an_error() {
     let page =
         "<ListBucketResult><IsTruncated>true</IsTruncated><NextMarker>a</NextMarker></ListBucketResult>";

@@ -1,5 +1,8 @@
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use pagefold_client::{Admin, Error, Retirement, StorageReport};
+use pagefold_format::DatabaseId;
 
 use crate::options::admin;
 use crate::output;
@@ -25,7 +28,8 @@ pub fn run(Args { cell, into, .. }: Args) -> Result<()> {
     let moving = output::spinner("moving");
     admin.retire(Retirement::Close { cell, into })?;
     // A database may be forked while the others are moved.
-    while move_out(&admin, cell, into)? {}
+    let mut seen = BTreeSet::new();
+    while move_out(&admin, cell, into, &mut seen)? {}
     admin.retire(Retirement::Copy { cell, into })?;
     drop(moving);
     output::print(format!(
@@ -34,15 +38,15 @@ pub fn run(Args { cell, into, .. }: Args) -> Result<()> {
     ))
 }
 
-/// Moves each database that uses a cell, and says whether there was any.
-fn move_out(admin: &Admin, cell: u16, into: u16) -> Result<bool> {
+/// Moves each database that uses a cell and has not been `seen`, and says whether there was any.
+fn move_out(admin: &Admin, cell: u16, into: u16, seen: &mut BTreeSet<DatabaseId>) -> Result<bool> {
     let move_one = |name: &str| {
         let uses = |it: &StorageReport| it.cell == cell || it.cells.iter().any(|(at, _)| *at == cell);
         let Some(report) = admin.storage(name)?.filter(uses) else { return Ok(false) };
         admin.move_to_cell(name, if report.cell == cell { into } else { report.cell }).map(|_| true)
     };
     let mut has_moved = false;
-    for listing in admin.list()? {
+    for listing in admin.list()?.into_iter().filter(|listing| seen.insert(listing.id)) {
         has_moved |= match move_one(listing.name.as_str()) {
             Err(Error::NotFound(_)) => false,
             moved => moved.with_context(|| {

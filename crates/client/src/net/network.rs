@@ -386,6 +386,8 @@ fn work_of(request: &Request) -> Duration {
         Request::Cluster(Cluster::Recovery(
             recovery::Request::CallOthers(_) | recovery::Request::ReplaceStoreIfCovered(_),
         )) => LONGEST_WORK,
+        // It waits for its turn, and may copy or delete all of a cell.
+        Request::Cluster(Cluster::Retire(_)) => LONGEST_WORK,
         _ => Duration::ZERO,
     }
 }

@@ -35,6 +35,8 @@ pub struct Folder {
     claims: Vec<DatabaseId>,
     /// The groups that its signposts name.
     signposts: BTreeSet<u16>,
+    /// Those that it knows not to be only in a cell that is being retired, as a failed put can leave one.
+    sure_signposts: BTreeSet<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,7 +85,14 @@ fn signpost(id: DatabaseId, host: u16) -> String {
 impl Folder {
     /// That of a database which has no checkpoint yet.
     pub fn empty(id: DatabaseId) -> Self {
-        Self { id, entries: Vec::new(), is_fenced: false, claims: Vec::new(), signposts: BTreeSet::new() }
+        Self {
+            id,
+            entries: Vec::new(),
+            is_fenced: false,
+            claims: Vec::new(),
+            signposts: BTreeSet::new(),
+            sure_signposts: BTreeSet::new(),
+        }
     }
 
     /// Lists one database's.
@@ -192,9 +201,42 @@ impl Folder {
     }
 
     async fn point_to(&mut self, store: &dyn PackStore, host: u16) -> Result<(), PackError> {
-        if !self.signposts.contains(&host) {
+        let own = Locator::default().group_of(self.id);
+        let is_there = self.signposts.contains(&host)
+            && (self.sure_signposts.contains(&host) || store.successors(own).await?.is_empty());
+        if !is_there {
+            self.sure_signposts.remove(&host);
             store.put(&signpost(self.id, host), Bytes::new()).await?;
             self.signposts.insert(host);
+        }
+        self.sure_signposts.insert(host);
+        Ok(())
+    }
+
+    /// The same, unless the database's own cell is too full for that. Any successor of that cell gets it all the same.
+    async fn point_if_room(&mut self, store: &dyn PackStore, host: u16) -> Result<(), PackError> {
+        let Err(error) = self.point_to(store, host).await else { return Ok(()) };
+        let own = Locator::default().group_of(self.id);
+        let cell = store.cell(store.cell_of_group(own)).unwrap_or(store);
+        cell.space(own).filter(|space| space.for_collection() == 0).ok_or(error)?;
+        for group in store.successors(own).await? {
+            if let Some(successor) = store.cell(store.cell_of_group(group)) {
+                store.check_writable(group).await?;
+                successor.put(&signpost(self.id, host), Bytes::new()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts the signposts for which some cells have had no room.
+    pub async fn complete_signposts(store: &dyn PackStore, cells: &[usize]) -> Result<(), Error> {
+        for (id, mut folder) in Self::sort(store.list(ROOT).await?) {
+            if cells.contains(&store.cell_of_group(Locator::default().group_of(id))) {
+                let hosts = BTreeSet::from_iter(folder.entries.iter().filter_map(|entry| entry.host));
+                for host in &hosts - &folder.signposts {
+                    folder.point_if_room(store, host).await?;
+                }
+            }
         }
         Ok(())
     }
@@ -208,10 +250,8 @@ impl Folder {
         let own = Locator::default().group_of(self.id);
         let is_elsewhere = |host: &u16| store.cell_of_group(*host) != store.cell_of_group(own);
         let host = checkpoint.manifest.extras.cells.current.filter(is_elsewhere);
-        if let Some(host) = host
-            && let Err(error) = self.point_to(store, host).await
-        {
-            store.space(own).filter(|space| space.for_collection() == 0).ok_or(error)?;
+        if let Some(host) = host {
+            self.point_if_room(store, host).await?;
         }
         Ok(host)
     }

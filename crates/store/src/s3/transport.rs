@@ -22,6 +22,9 @@ use crate::names;
 /// These fill a fast link. More would leave each too little of a slow one to show any progress.
 const LARGE_PUTS_AT_ONCE: usize = 16;
 const LARGE_BYTES: usize = 1 << 20;
+/// What stores call a listing's root. The first is Amazon's.
+const LISTINGS: [&str; 4] =
+    ["ListBucketResult", "ListBucketV2Result", "ListObjectsV2Output", "ListObjectsV2Response"];
 
 /// What the store has said, if anything, of a lifecycle rule that will delete one of our objects.
 pub type Expiry = Arc<OnceLock<String>>;
@@ -119,11 +122,15 @@ fn as_timeout_if_so(mut answer: Response<Bytes>) -> Response<Bytes> {
     answer
 }
 
-/// `object_store` takes a page with no continuation token for a listing's last, and what follows would count as absent.
+/// `object_store` takes any XML or HTML for an empty listing, and a page with no continuation token for a listing's last.
+/// What they leave out would count as absent.
 fn unless_cut_short(mut answer: Response<Bytes>) -> Response<Bytes> {
     let page = String::from_utf8_lossy(answer.body());
     let is_truncated = element(&page, "IsTruncated").is_some_and(|it| it.trim().eq_ignore_ascii_case("true"));
-    if is_truncated && element(&page, "NextContinuationToken").is_none_or(|it| it.trim().is_empty()) {
+    if answer.status().is_success() && !root_of(&page).is_some_and(|root| LISTINGS.contains(&root)) {
+        *answer.status_mut() = StatusCode::BAD_GATEWAY;
+        *answer.body_mut() = "<Message>what it sent with a status of success is no listing</Message>".into();
+    } else if is_truncated && element(&page, "NextContinuationToken").is_none_or(|it| it.trim().is_empty()) {
         // With this status it is not asked again.
         *answer.status_mut() = StatusCode::UNPROCESSABLE_ENTITY;
         *answer.body_mut() =
@@ -132,6 +139,12 @@ fn unless_cut_short(mut answer: Response<Bytes>) -> Response<Bytes> {
                 .into();
     }
     answer
+}
+
+/// The name of a document's first element, without any prefix.
+fn root_of(document: &str) -> Option<&str> {
+    let tag = document.split('<').skip(1).find(|tag| !tag.starts_with(['?', '!']))?;
+    tag.split(|it: char| it.is_whitespace() || "/>".contains(it)).next()?.rsplit(':').next()
 }
 
 /// Consoles and copying tools leave an empty object for each folder. `object_store` drops the `/` at the end of its

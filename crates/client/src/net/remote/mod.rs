@@ -178,7 +178,12 @@ impl Remote {
 
     /// What the owner understands. Until it is found, this assumes the least.
     pub fn version(&self) -> ProtocolVersion {
-        self.route.current().map_or(ProtocolVersion::OLDEST, |link| link.version)
+        self.known_version().unwrap_or(ProtocolVersion::OLDEST)
+    }
+
+    /// The same, but nothing while there is no link to the owner.
+    pub fn known_version(&self) -> Option<ProtocolVersion> {
+        self.route.current().map(|link| link.version)
     }
 
     /// Sends a request that is safe to repeat until it is answered.

@@ -4,16 +4,20 @@
 //! the log of actions. That is copied to another cell, which the operator can then name for the same commit groups.
 //! The pack store itself passes on what comes later, such as the rest of a large commit that was under way.
 
+mod turn;
+
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::{Access, Grant};
-use pagefold_format::Locator;
+use pagefold_history::Folder;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::storage::Retirement;
-use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED, MARKS};
+use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED};
 use pagefold_store::{PackError, PackStore};
 
+use self::turn::Turn;
 use crate::authorization::denied;
 use crate::groups::Groups;
 use crate::sole_use::has;
@@ -31,6 +35,16 @@ pub async fn take_step(
     if !grant.databases.is_everything() || grant.access < Access::Admin {
         return Err(denied("retiring a cell needs an admin's token for all databases, *"));
     }
+    let turn = Turn::new(groups.first());
+    turn.run(step, carry_out(store, groups, step, &turn).boxed()).await
+}
+
+async fn carry_out(
+    store: &dyn PackStore,
+    groups: &Groups,
+    step: Retirement,
+    turn: &Turn,
+) -> Result<(), Refusal> {
     let store_of = |cell: u16| {
         let why = || format!("cell {cell} is not one of several; this cluster has {}", store.cell_count());
         store.cell(cell.into()).ok_or_else(|| Refusal::Invalid(why()))
@@ -63,10 +77,14 @@ pub async fn take_step(
             tokio::time::sleep(ASK_EVERY).await;
             Ok(())
         }
-        Retirement::Copy { cell, .. } if !has(store_of(cell)?, CLOSED).await.map_err(later)? => {
-            Err(Refusal::Invalid(format!("cell {cell} has been opened again")))
+        Retirement::Copy { cell, into } if successor_of(store, cell.into()).await? != Some(into.into()) => {
+            Err(cancelled(cell))
         }
-        Retirement::Copy { cell, into } => copy(store_of(cell)?, store_of(into)?).await.map_err(later),
+        Retirement::Copy { cell, into } => {
+            copy(store_of(cell)?, store_of(into)?, turn).await.map_err(later)?;
+            // Once the two are one cell, nobody would look for checkpoints without them.
+            Folder::complete_signposts(store, &[cell.into(), into.into()]).await.map_err(crate::refusal::of)
+        }
         Retirement::Reopen(cell) => {
             reopen(store_of(cell)?, is_of(cell)).await.map_err(later)?;
             delete_copies(store, store_of(cell)?, is_of(cell), None).await.map_err(|error| {
@@ -77,32 +95,35 @@ pub async fn take_step(
             })
         }
     }?;
+    if turn.is_cancelled() && !matches!(step, Retirement::Reopen(_)) {
+        return Err(cancelled(cells[0]));
+    }
     for cell in cells {
         check_mark(store, cell.into()).await.map_err(later)?;
     }
     Ok(())
 }
 
-/// Fails if what this server has for a cell is another store than the cluster's, such as a bare mount point.
+/// Fails if what this server has for a cell is another store than the cluster's, such as a bare mount point, or if
+/// this server has only a copy of that cluster's commit store.
 async fn check_mark(store: &dyn PackStore, cell: usize) -> Result<(), PackError> {
     let group = store.group_in(cell).expect("every cell has a group");
-    store.list_own(&format!("{MARKS}/{}", Locator::start_of(group))).await.map(drop)
+    store.check_writable(group).await
+}
+
+async fn successor_of(store: &dyn PackStore, cell: usize) -> Result<Option<usize>, Refusal> {
+    let own = store.cell(cell).ok_or(Refusal::Later(format!("cell {cell} can't be opened")))?;
+    let text = match own.get(CLOSED).await {
+        Err(PackError::Missing(_)) => return Ok(None),
+        text => text.map_err(later)?,
+    };
+    Ok(String::from_utf8_lossy(&text).parse().ok().map(|group| store.cell_of_group(group)))
 }
 
 /// A cell's copies must be in its one successor alone, or no delete and no cancelling would reach them all.
 async fn check_other_retirements(store: &dyn PackStore, cell: usize, into: usize) -> Result<(), Refusal> {
     for other in 0..store.cell_count() {
-        let text = match store
-            .cell(other)
-            .ok_or(Refusal::Later(format!("cell {other} can't be opened")))?
-            .get(CLOSED)
-            .await
-        {
-            Err(PackError::Missing(_)) => continue,
-            text => text.map_err(later)?,
-        };
-        let Ok(group) = String::from_utf8_lossy(&text).parse() else { continue };
-        let successor = store.cell_of_group(group);
+        let Some(successor) = successor_of(store, other).await? else { continue };
         if successor == cell || other == cell && successor != into {
             return Err(Refusal::Invalid(format!(
                 "cell {other} is being retired into cell {successor}; finish that with its restarts, or undo it with --cancel"
@@ -165,7 +186,7 @@ async fn delete_all(store: &dyn PackStore, names: BTreeSet<String>) -> Result<()
     stream::iter(deletes).buffer_unordered(PARALLEL_COPIES).try_collect().await
 }
 
-async fn copy(from: &dyn PackStore, to: &dyn PackStore) -> Result<(), PackError> {
+async fn copy(from: &dyn PackStore, to: &dyn PackStore, turn: &Turn) -> Result<(), PackError> {
     let present: BTreeSet<_> = to.list("").await?.into_iter().map(|it| it.name).collect();
     let mut objects = from.list("").await?;
     objects.retain(|it| {
@@ -180,8 +201,23 @@ async fn copy(from: &dyn PackStore, to: &dyn PackStore) -> Result<(), PackError>
             if has(from, &name).await? { Ok(()) } else { to.delete(&name).await }
         }
     };
-    let copies: Vec<_> = objects.into_iter().map(|object| copy_one(object.name).boxed()).collect();
-    stream::iter(copies).buffer_unordered(PARALLEL_COPIES).try_collect().await
+    // Those that have begun are waited for, so that none arrives after the turn has ended.
+    let failure = OnceLock::new();
+    let copy_unless_over = async |name: String| {
+        if failure.get().is_none()
+            && !turn.is_cancelled()
+            && let Err(error) = copy_one(name).await
+        {
+            _ = failure.set(error);
+        }
+    };
+    let copies: Vec<_> = objects.into_iter().map(|object| copy_unless_over(object.name).boxed()).collect();
+    stream::iter(copies).buffer_unordered(PARALLEL_COPIES).collect::<()>().await;
+    failure.into_inner().map_or(Ok(()), Err)
+}
+
+fn cancelled(cell: u16) -> Refusal {
+    Refusal::Invalid(format!("the retirement of cell {cell} has been cancelled"))
 }
 
 fn later(error: PackError) -> Refusal {
