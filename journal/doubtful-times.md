@@ -108,3 +108,5 @@ answered: those during a virtual machine's pause, and on a lone server all earli
 
 A round of the fault check with only clock faults (seed 4702, 150 s) then objected to one refusal, after a single server's clock had been 120 s ahead. A round's servers share
 one address, so none overrules another, and those commits were misdated. The checker now accepts the refusal within the reach of such a fault too, unless the servers are on other machines.
+
+A clock that is stepped twice a minute, as in some virtual machines, added an interval to the manifest each time, without end. It now keeps 64, and joins the closest.

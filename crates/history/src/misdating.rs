@@ -37,6 +37,16 @@ impl Misdated {
         all.insert(all.partition_point(|it| it.after < self.after), self);
     }
 
+    /// Joins the closest until few are left, since a date may step every minute for years.
+    pub fn keep_few(all: &mut Vec<Self>) {
+        const MOST: usize = 64;
+        while all.len() > MOST {
+            let gap = |at: &usize| all[*at].after.0.saturating_sub(all[at - 1].until.0);
+            let closest = (1..all.len()).min_by_key(gap).expect("there are several");
+            all[closest - 1].until = all.remove(closest).until;
+        }
+    }
+
     pub fn is_within(self, all: &[Self]) -> bool {
         all.iter().any(|it| it.after <= self.after && self.until <= it.until)
     }

@@ -97,10 +97,10 @@ impl Steps {
         moved(date, -self.open.iter().filter(|it| it.is_measured).map(|it| it.by).sum::<i64>().max(0))
     }
 
-    /// Whether the steps that have a doubt are the same.
-    pub fn has_doubts_of(&self, other: &Self) -> bool {
-        let [own, other] = [self, other].map(|it| it.open.iter().filter(|it| it.doubt.is_some()));
-        own.eq(other)
+    /// Whether earlier ones have other doubts, or a lead that is gone and so could pass for a step back.
+    pub fn outdates(&self, other: &Self) -> bool {
+        let [own, earlier] = [self, other].map(|it| it.open.iter().filter(|it| it.doubt.is_some()));
+        own.ne(earlier) || other.lead > self.lead.max(0) + TRIM
     }
 
     /// Their doubts for a mirror, which keeps every doubt for good. Times that were skipped count once a commit has followed.

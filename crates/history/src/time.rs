@@ -229,7 +229,8 @@ impl History {
     }
 
     fn steps(&self, believed: Timestamp) -> Steps {
-        let mut timeline = self.timeline.lock();
+        let (manifest, mut timeline) = (self.manifest(), self.timeline.lock());
+        timeline.steps.settled.retain(|it| !it.is_within(&manifest.extras.misdated));
         timeline.look(&self.archive.trusted_clock().read(), believed);
         timeline.steps.clone()
     }
@@ -250,7 +251,7 @@ impl History {
         let is_kept = (self.archive.options.may_prove)();
         self.mirrored_through().is_none()
             && (steps.settled.iter().any(|it| !it.is_within(&manifest.extras.misdated))
-                || is_kept && !steps.has_doubts_of(&saved))
+                || is_kept && steps.outdates(&saved))
     }
 
     /// Writes into a manifest what this owner has seen of the date.
@@ -266,6 +267,7 @@ impl History {
         }
         let mut steps = self.steps(manifest.believed.time);
         steps.settled.drain(..).for_each(|it| it.add_to(&mut manifest.extras.misdated));
+        Misdated::keep_few(&mut manifest.extras.misdated);
         // A server of version 2 would refuse the manifest.
         manifest.extras.steps = Some(steps).filter(|_| (self.archive.options.may_prove)());
         manifest.extras.leaps = None;

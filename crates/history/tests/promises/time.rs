@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pagefold_format::{Timestamp, Version};
 use pagefold_history::{Clock, Commit, Error};
+use pagefold_store::CommitStore;
 
 use crate::world::{DAY, Database, HOUR, World};
 
@@ -738,4 +739,20 @@ async fn a_date_that_was_ahead_from_the_creation_puts_all_in_doubt_and_one_that_
         let answer = db.history.version_at(time).await;
         assert!(if is_drift { answer.is_ok() } else { is_unknown(answer) });
     }
+}
+
+#[tokio::test]
+async fn a_date_that_steps_all_the_time_does_not_grow_the_manifest() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    for _ in 0..500 {
+        world.clock.pass(30 * SECOND);
+        world.clock.jump(2_000_000);
+        db.edit([1]).await;
+    }
+    db.history.fold().await.unwrap();
+    let stored = world.stores.commits.scan(vec![0].into()..vec![0xff].into(), 1000).await.unwrap();
+    let largest = stored.iter().map(|(_, value)| value.len()).max().unwrap();
+    assert!(largest < 16_000, "{largest}");
 }
