@@ -61,6 +61,18 @@ A store on which only version 4 has run has no record of its place. And `recover
 
 A copy whose etcd has the original's URLs, and that can't call the original, sees what the original sees after a restart. Its clients could refuse all but their URL's addresses, which is the second option in the first table.
 
+### Why, and what the second one does
+
+Leave the `cp` and the renames out of `server/copy_of_stopped_server_deletes_packs`, and it restarts etcd and starts a new server. That server reads the same bytes from both stores, gets the same answers to its calls, and has the same settings.
+So any rule that stops the copy also stops a cluster that comes back from a power cut on new servers. The same holds for the client in `server/copy_under_same_urls_takes_address`.
+
+We weighed taking a `--data` that the cluster has never seen for a move, if etcd has had an election since the last server ran. It was not built: a cloned machine passes it, and a pool that is replaced after the loss of its rack does not.
+
+Whichever comes second can tell, since the pack store is then ahead of its commit store. It refuses each database that the other has folded or deleted, and names `pagefold recover`:
+`an_original_serves_nothing_that_a_copy_in_its_very_place_has_folded_or_deleted`. A commit that the first one never folded leaves no sign.
+
+5645dc8 noted no place of its packs, so a copy of both of its stores looks like a copy of one. That stays a refusal, whose text now says to run `recover` in that case too.
+
 ## An independent check
 
 This was by reading.

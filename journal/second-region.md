@@ -42,6 +42,21 @@ Without the source, each history gets a gap, as in a recovery. Otherwise a versi
 No record can say that a cluster has not been down, so this follows the [witnesses](cold-starts.md): a server that is sure raises a count, and one that starts becomes sure by seeing it rise. It must rise twice, since one write may have been
 on its way when everything was paused. A lease that `follow` renews would also stop a source that is only cut off. But then the loss of the *second* region would stop the first.
 
+### A source that is only cut off
+
+The lease was later built and tried. A server stayed sure only on the word of `follow`, which it asked for with every list of heads.
+
+| | without the lease | with it |
+| --- | --- | --- |
+| the source is cut off, and the follower is promoted by force | both take commits | only the new region does |
+| `follow` runs | the source takes commits | the same |
+| the follower and `follow` are killed | the source takes commits | it was busy when tried 12 s later |
+
+It was taken out again. No protocol can have both rows right. A source that is cut off receives the very same messages as one whose second region has burnt down, so it must stop in both cases or in neither.
+To stop would make every outage of the second region, or of one `follow`, an outage of the first, and a region is added to have fewer. A longer lease only moves that, and a forced promotion would have to wait it out.
+A lease that `follow` gives back as it ends spares planned stops alone. An arbiter in a third place would settle it, but a pair of regions has none. So `--source-is-down` still rests on the operator's word, and
+`regions/cut_off_source_acknowledges_after_promotion` shows what follows if that is wrong.
+
 ## Measured
 
 These are single runs of `scripts/bench-region`, with an optimized build. Both clusters (three servers and three etcd members each, with their folders in memory), the writers and the relay shared seven cores of a busy machine.

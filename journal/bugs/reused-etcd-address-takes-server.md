@@ -11,3 +11,5 @@
 **Test.** `a_listed_address_that_leads_to_another_group_is_never_used`.
 
 **Cost.** A server that starts behind proxies or aliases waits until most listed members answer.
+
+**Half of the list is not enough.** A list with three retired members, or with one of two gateways down, stops a start. To accept a group that has half of the URLs was turned down: the same answers come from a stranger at the retired addresses, while ours is down.

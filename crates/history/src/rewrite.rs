@@ -1,6 +1,6 @@
 //! The large rewrites, one at a time: which is due.
 
-use pagefold_format::{Timestamp, Version};
+use pagefold_format::{Epoch, Timestamp, Version};
 use tokio::time::Instant;
 
 use crate::clock::micros;
@@ -49,7 +49,7 @@ impl History {
         if !is_in_grace {
             Box::pin(self.tidy_pinned(wanted == Wanted::ToPurge)).await?;
         }
-        let room = self.room();
+        let (room, excess) = (self.room(), self.copied_excess().await?);
         let occasion = Occasion {
             horizon: if is_in_grace { Timestamp(0) } else { self.horizon().min(horizon) },
             spared: self.versions.pins.highest_horizon(true),
@@ -58,7 +58,7 @@ impl History {
             is_full: self.is_short_of_room(),
             is_asked: wanted != Wanted::InBackground,
             is_purge: wanted == Wanted::ToPurge,
-            is_moving: self.choose_to_move(&self.manifest()).is_some(),
+            is_moving: excess.is_some() || self.choose_to_move(&self.manifest()).is_some(),
         };
         let mut reserved = self.maintenance.folding.lock().await;
         *reserved = None;
@@ -94,6 +94,11 @@ impl History {
                 Ok(_) | Err(Error::Damaged(_)) => Rewrite::Move(layer),
                 Err(error) => return Err(error),
             }
+        } else if let Some(layer) =
+            manifest.layers.iter().find(|it| Some(it.id) == excess && it.bytes <= room / 2)
+            && self.can_shed_excess(layer).await?
+        {
+            Rewrite::Merge(vec![layer.clone()], Closing::IfCheap)
         } else if let Some(layers) = self.choose_merge(&manifest, 0, most_bytes.min(share)) {
             Rewrite::Merge(layers, Closing::IfCheap)
         } else if let Some(layers) = self.choose_to_close(&manifest, most_bytes, occasion).await? {
@@ -129,6 +134,25 @@ impl History {
             }
         }
         Ok(true)
+    }
+
+    /// A layer that came from another region with later versions of this fork's parent, whose purge would not find those.
+    async fn copied_excess(&self) -> Result<Option<LayerId>, Error> {
+        let manifest = self.manifest();
+        let is_copy = |it: &&Layer| {
+            manifest.extras.mirror.is_some() && (it.id.home, it.id.epoch) == (self.id, Epoch(0))
+        };
+        let ends_at_fork = |it: &&Layer| self.origins().iter().any(|origin| origin.last == it.last);
+        for layer in
+            manifest.layers.iter().filter(is_copy).filter(ends_at_fork).filter(|it| !manifest.is_damaged(it))
+        {
+            match self.has_excess(std::slice::from_ref(layer)).await {
+                Ok(true) => return Ok(Some(layer.id)),
+                Ok(false) | Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
     }
 }
 
