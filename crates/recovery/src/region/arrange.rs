@@ -185,14 +185,20 @@ impl Pair {
         checkpoint.set_dropped(checkpoint.dropped().map(|it| Dropped { at, ..it }));
         // A dropped database has no owner to send the last commits, but all of it is in packs.
         let turn = self.seeds.acquire().await;
-        let id = self.adopt(original, &checkpoint, None).await?;
+        let mut id = self.adopt(original, &checkpoint, None).await?;
+        // One that was adopted before the drop would need the name, which a later database may have.
+        if subject.copies.iter().any(|(copy, state)| copy.id == id && *state == State::Recovering)
+            && self.follower.newest_checkpoint(id).await?.is_some_and(|it| it.dropped().is_none())
+        {
+            id = self.adopt(original, &checkpoint, Some(id)).await?;
+        }
         drop(turn);
         if self.in_follower.erased_at(&self.follower, original).await? > Some(at) {
             self.follower.ask(Request::Abandon(id)).await?;
             return Err(Error::Refused("its last copy has just been deleted".into()));
         }
         self.follower.ask(Request::Publish(id)).await?;
-        // This fails if the id had been adopted before the drop, and so is live now. The next census sees to that.
+        // This fails if another command has adopted the id before the drop, and so it is live now. The next census sees to that.
         last_checkpoint(&self.follower, id).await?;
         // One that the source has recovered may lack some of the old copy's earlier commits.
         match prefix.filter(|_| checkpoint.ancestors().is_empty()) {

@@ -462,6 +462,10 @@ impl Node {
                 let named = Key::<()>::new(&first.records, format!("published/{database}"));
                 let unless_named = Some(named.change(None, None));
                 if !self.take_name(&listing, &unless_named).await? {
+                    // Only its name ties a copy to its original.
+                    if self.region.copied_through().await?.is_some() {
+                        return Err(taken(&listing));
+                    }
                     listing.name = spare_name(&listing);
                     let problem = Untold::renamed(ownership.listing.name.as_str(), &listing.name);
                     untold::add(&first, database, problem).await?;

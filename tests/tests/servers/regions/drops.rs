@@ -126,21 +126,8 @@ fn a_copy_of_a_database_that_the_source_has_lost_is_dropped_only_on_the_operator
 #[test]
 fn a_promotion_names_a_copy_for_which_the_old_one_has_made_way() {
     let [mut source, follower] = followed();
-    run(&source.url, "gc shop");
-    let (from, to, name) = (admin(&source.url), admin(&follower.url), "shop".parse().unwrap());
-    let [original, old] = [&from, &to].map(|admin| admin.info("shop").unwrap().listing);
-    let Ok(Answer::Checkpoint(bytes)) = from.region_step(&name, None, Step::Lend) else { panic!() };
-    let reserve = Request::Reserve { original, unfit: Some(old.id) };
-    let Ok(Answer::Reserved(id)) = to.ask_region(None, reserve) else { panic!() };
-    let checkpoint = Checkpoint::decode(&bytes).unwrap();
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let [packs, copies] =
-            [&source, &follower].map(|it| pagefold_store::Objects::folder(&it.data().join("packs")).unwrap());
-        let supply = pagefold_history::Supply { store: &packs, checkpoints: &[&checkpoint], copied: &|_| () };
-        checkpoint.moved_to(id).fill(&copies, Some(supply), &|_| false).await.unwrap();
-    });
-    to.ask_region(None, Request::Adopt(id, bytes)).unwrap();
-    to.region_step(&name, None, Step::SetAside(None)).unwrap();
+    copy_without_naming(&source, &follower);
+    admin(&follower.url).region_step(&"shop".parse().unwrap(), None, Step::SetAside(None)).unwrap();
     source.kill();
     run(&follower.url, "promote --source-is-down");
     assert_eq!(names(&follower), ["shop"]);
@@ -193,4 +180,44 @@ fn the_sources_erasure_is_not_taken_for_one_in_the_other_region() {
     run(&follower.url, "promote");
     assert!(run(&follower.url, "log --cluster").contains("for good"));
     run(&follower.url, "drop shop --forever --yes");
+}
+
+/// Does what a `follow` does that is killed before it has named a new copy of `shop`.
+fn copy_without_naming(source: &Pagefold, follower: &Pagefold) {
+    run(&source.url, "gc shop");
+    let (from, to, name) = (admin(&source.url), admin(&follower.url), "shop".parse().unwrap());
+    let original = from.info("shop").unwrap().listing;
+    let Ok(Answer::Checkpoint(bytes)) = from.region_step(&name, None, Step::Lend) else { panic!() };
+    let reserve = Request::Reserve { original, unfit: to.info("shop").ok().map(|it| it.listing.id) };
+    let Ok(Answer::Reserved(id)) = to.ask_region(None, reserve) else { panic!() };
+    let checkpoint = Checkpoint::decode(&bytes).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let [packs, copies] =
+            [&source, &follower].map(|it| pagefold_store::Objects::folder(&it.data().join("packs")).unwrap());
+        let supply = pagefold_history::Supply { store: &packs, checkpoints: &[&checkpoint], copied: &|_| () };
+        checkpoint.moved_to(id).fill(&copies, Some(supply), &|_| false).await.unwrap();
+    });
+    to.ask_region(None, Request::Adopt(id, bytes)).unwrap();
+}
+
+#[test]
+fn a_copy_that_was_never_named_is_dropped_though_a_later_database_has_its_name() {
+    let [source, follower] = [(); 2].map(|()| Pagefold::serve());
+    Following::start(&source.url, &follower.url).catch_up();
+    source.open("shop").run("CREATE TABLE t AS SELECT 1 AS a");
+    copy_without_naming(&source, &follower);
+    run(&source.url, "drop shop");
+    run(&source.url, "create shop");
+    copy_without_naming(&source, &follower);
+    let to = admin(&follower.url);
+    let (later, _) = to.inventory().unwrap().found.into_iter().max_by_key(|(it, _)| it.created).unwrap();
+    to.ask_region(None, Request::Publish(later.id)).unwrap();
+    run(&follower.url, "promote");
+    let (fresh, place) = (Pagefold::serve(), follower.path("backup").display().to_string());
+    run(&follower.url, &format!("backup --to {place}"));
+    run(&fresh.url, &format!("recover --from {place}"));
+    for cluster in [&follower, &fresh] {
+        run(&cluster.url, "undrop shop --replace");
+        assert_eq!(sum(cluster, "shop"), 1);
+    }
 }
