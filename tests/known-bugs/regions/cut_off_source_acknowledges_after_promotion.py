@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A source is only cut off from the second region, which is promoted with `--source-is-down`. Both then acknowledge commits.
-Control: the source is not cut off. Cause: it sees just what it would if the second region were lost (journal/second-region.md)."""
+Control: it is not cut off. Cause: it sees just what it would if the second region were lost (journal/second-region.md)."""
 
 from lib import CONTROL, caught_up, cut_off, elsewhere, follow, give_up, heal, kill_tree, must, regions, verdict
 
