@@ -110,3 +110,5 @@ A round of the fault check with only clock faults (seed 4702, 150 s) then object
 one address, so none overrules another, and those commits were misdated. The checker now accepts the refusal within the reach of such a fault too, unless the servers are on other machines.
 
 A clock that is stepped twice a minute, as in some virtual machines, added an interval to the manifest each time, without end. It now keeps 64, and joins the closest.
+
+**Not tried:** overruling a clock that is under a minute off (`slightly_wrong_clock_is_not_overruled`). The close reading of heartbeats would allow a limit of a few seconds.
