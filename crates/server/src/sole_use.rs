@@ -175,9 +175,13 @@ impl SoleUse {
         [commits, Whereabouts::new(group, "pack-stores", &self.places.packs)]
     }
 
+    fn together<'a>(&'a self, group: &'a Group) -> Whereabouts<'a> {
+        Whereabouts::new(group, "both-stores", &self.places.together)
+    }
+
     async fn note_places(&self, group: &Group) -> Result<(), PackError> {
         // In this order, or a copy of both stores that stopped between the two would seem to have its original's packs.
-        for whereabouts in self.whereabouts(group) {
+        for whereabouts in self.whereabouts(group).into_iter().chain([self.together(group)]) {
             whereabouts.note().await.map_err(unavailable)?;
         }
         Ok(())
@@ -199,7 +203,9 @@ impl SoleUse {
     async fn is_move_unconfirmed(&self, group: &Group) -> Result<bool, Refusal> {
         let [commits, packs] = self.whereabouts(group);
         let is_at_home = self.verdicts.lock().get(&self.home) == Some(&Permission::Granted);
+        let together = self.together(group);
         Ok(!is_at_home
+            && (together.is_unrecorded().await? || together.has_moved().await?)
             && !packs.has_moved().await?
             && (commits.has_moved().await? || self.has_left_unnamed_folder(group, &commits).await?)
             && !self.is_move_confirmed.load(SeqCst))

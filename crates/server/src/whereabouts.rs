@@ -20,6 +20,8 @@ pub struct Places {
     pub folder: Vec<String>,
     /// Names for each pack store, with no secret in them.
     pub packs: Vec<String>,
+    /// A name for the folder and the pack stores together, if they are on one file system. Only that, or a snapshot of it, has it.
+    pub together: Vec<String>,
     /// Whether the folder has the packs inside after all, so that they have gone wherever it has.
     pub holds_packs: bool,
 }

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pagefold_client::{Admin, Name};
+use pagefold_recovery::region::may_be_follower;
 
 use super::follow::other_region;
 use crate::options::admin;
@@ -47,6 +48,19 @@ pub fn run(
 
 /// Returns what is left, in words.
 fn purge(admin: &Admin, name: &Name, this_region_only: bool) -> anyhow::Result<Vec<String>> {
+    let (mut notes, follower) = purge_region(admin, name)?;
+    if let Some(url) = follower.filter(|_| !this_region_only) {
+        let theirs = purge_follower(admin, &url, name);
+        let theirs = theirs.with_context(|| {
+            format!("{name} is purged here, but not in the follower at {url} (to leave that out, add --this-region-only)")
+        })?;
+        notes.push(format!("The follower at {url} was purged too. {}", theirs.join(" ")));
+    }
+    Ok(notes)
+}
+
+/// The same for one cluster, with the URL of its follower.
+fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<(Vec<String>, Option<String>)> {
     let report = admin.purge_expired(name.as_str())?;
     let mut copies = report.copies.unwrap_or_default();
     let mut notes = Vec::from_iter(
@@ -69,7 +83,7 @@ fn purge(admin: &Admin, name: &Name, this_region_only: bool) -> anyhow::Result<V
             copies.other_forks
         ));
     }
-    let follower = copies.take_follower().filter(|_| !this_region_only);
+    let follower = copies.take_follower();
     copies.servers.sort();
     copies.servers.dedup();
     ensure!(
@@ -78,13 +92,17 @@ fn purge(admin: &Admin, name: &Name, this_region_only: bool) -> anyhow::Result<V
          If they are gone for good, wipe their disks and add --forget-stopped-servers",
         copies.servers.join(", ")
     );
-    if let Some(url) = follower {
-        let theirs =
-            other_region("FOLLOWER", &url, Duration::MAX).and_then(|admin| purge(&admin, name, true));
-        let theirs = theirs.with_context(|| {
-            format!("{name} is purged here, but not in the follower at {url} (to leave that out, add --this-region-only)")
-        })?;
-        notes.push(format!("The follower at {url} was purged too. {}", theirs.join(" ")));
-    }
+    Ok((notes, follower))
+}
+
+/// The URL is the one that `follow` has, and may lead elsewhere from here.
+fn purge_follower(source: &Admin, url: &str, name: &Name) -> anyhow::Result<Vec<String>> {
+    const STRANGER: &str = "from here that URL leads to another cluster";
+    let follower = other_region("FOLLOWER", url, Duration::MAX)?;
+    let created = |admin: &Admin| admin.info(name.as_str()).map(|it| it.listing.created);
+    ensure!(may_be_follower(&follower, source) && created(&follower)? == created(source)?, STRANGER);
+    let (notes, its_follower) = purge_region(&follower, name)?;
+    // Only a source names one, which even a tenant's token sees.
+    ensure!(its_follower.is_none(), STRANGER);
     Ok(notes)
 }

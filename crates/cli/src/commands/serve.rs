@@ -238,7 +238,11 @@ impl Args {
         let folder = folder.map(|it| format!("{it} {}", path.display())).into();
         let is_inside =
             |it: &Path| it.starts_with(&path) && it.metadata().is_ok_and(|it| it.dev() == data.dev());
+        let beside = |it: &String| Path::new(it).metadata().ok().filter(|it| it.dev() == data.dev());
+        let all: Option<Vec<_>> = packs.iter().map(|it| Some(inode_and_birth(&beside(it)?))).collect();
+        let together = Vec::from_iter(all.map(|all| format!("{} {}", inode_and_birth(&data), all.join(" "))));
         Ok(Places {
+            together,
             folder_id,
             folder,
             holds_packs: packs.iter().map(Path::new).all(is_inside),

@@ -118,6 +118,14 @@ pub fn visible_ties(admin: &pagefold_client::Admin) -> Ties {
     }
 }
 
+/// False if both clusters say who they are, and the first is not the follower of the `source`.
+pub fn may_be_follower(cluster: &pagefold_client::Admin, source: &pagefold_client::Admin) -> bool {
+    match (cluster.ask_region(None, Request::Describe), visible_ties(source).follower) {
+        (Ok(Answer::Overview(overview)), Some(follower)) => overview.identity == follower.identity,
+        _ => true,
+    }
+}
+
 fn overview(answer: Answer) -> Result<Overview, Error> {
     if let Answer::Overview(overview) = answer { Ok(overview) } else { Err(unexpected()) }
 }
