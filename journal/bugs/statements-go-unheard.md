@@ -14,6 +14,9 @@ there, so the statement's name is read and its end is heard. It also sees each b
 
 A first plan armed it as a statement ended and removed it at the next start, which costs nothing for a row. That would have missed a callback that is set beside an open cursor.
 
+An independent test found a hole in the first form. From 3.41 SQLite also calls the handler as it prepares, just once, which left the interval endless. We had guessed that to be rare,
+and any subquery does it. The interval now changes only inside a step (`loops/prepare_disarms_tripwire`).
+
 **Still open.** With a progress handler of its own, in plain mode, or in a build with none, a connection is as it was (`loops/unheard_beside_progress_handler`). SQLite has no third hook that each statement passes.
 To relay the application's handler too, we would have to count its instructions for it. A reset runs no instruction, so `client/interrupted_reset_loses_transaction` stays.
 So does `client/retraced_returning_holds_up_writers`: that statement has its snapshot before the handler is called, too late for a dry run.

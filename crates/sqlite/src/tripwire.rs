@@ -36,7 +36,10 @@ unsafe extern "C" fn on_progress(db: *mut c_void) -> c_int {
         if place.is_armed(db) {
             look(api, db);
         }
-        place.note_call(db);
+        // SQLite also calls it as it prepares a statement, and no second call follows that.
+        if Internals::of(api).may_be_stepping(db) {
+            place.note_call(db);
+        }
     }
     0
 }

@@ -32,4 +32,10 @@ impl Place {
         // SAFETY: all connections of one SQLite have one layout.
         unsafe { db.cast::<u32>().add(self.0).read() as usize }
     }
+
+    /// Whether one is inside `sqlite3_step`. The counts of readers and writers come first, and then that one, `nVdbeExec`.
+    pub unsafe fn is_stepping(self, db: *mut ffi::Db) -> bool {
+        // SAFETY: as above, and a connection has many more fields after these.
+        unsafe { Self(self.0 + 3).count(db) > 0 }
+    }
 }

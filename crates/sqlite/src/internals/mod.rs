@@ -121,6 +121,12 @@ impl Internals {
         self.activity.map(|place| unsafe { place.count(db) })
     }
 
+    /// Whether one may be inside a step. The caller must keep the same contract.
+    pub unsafe fn may_be_stepping(&self, db: *mut ffi::Db) -> bool {
+        // SAFETY: the caller's promise.
+        self.activity.is_none_or(|place| unsafe { place.is_stepping(db) })
+    }
+
     /// Whether a callback of `sqlite3_profile` may be set. The caller must keep the same contract.
     pub unsafe fn may_have_profile_callback(&self, db: *mut ffi::Db) -> bool {
         // SAFETY: the caller's promise.
