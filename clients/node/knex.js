@@ -6,6 +6,7 @@ const Database = require("better-sqlite3");
 const { isInside } = require("./attempt");
 const { NO_WRITE, enclosed, isPagefold, nextEnd, transactions } = require("./driver");
 const { codeOf } = require("./errors");
+const { besideHolders, holdersBeside } = require("./holders");
 
 /**
  * @typedef {{ query(...args: unknown[]): Promise<unknown> }} Client
@@ -131,6 +132,9 @@ const isBehindFunction = (db) =>
   !transactions().get(db)?.attempt?.hasLock &&
   [...transactions()].some(([other, { attempt }]) => other !== db && other.name === db.name && attempt?.hasLock && !isInside(attempt));
 
+/** @param {Database.Database} db */
+const endOfWait = (db) => performance.now() + Number(db.pragma("busy_timeout", { simple: true }));
+
 /**
  * Has Knex's other connections await such a function before they write, for their busy timeout. It would else lose its lock to them.
  * @param {{ _query(db: Database.Database, query: { sql: string }): Promise<unknown> }} clients The prototype of Knex's clients.
@@ -141,10 +145,12 @@ function waitOutsideSQLite(clients) {
   const { _query } = clients;
   clients._query = async function (db, query) {
     if (isBehindFunction(db) && (!NO_WRITE.test(query.sql) || BEGINS_OR_COMMITS.test(query.sql))) {
-      const deadline = performance.now() + Number(db.pragma("busy_timeout", { simple: true }));
+      const deadline = endOfWait(db);
       while (isBehindFunction(db) && performance.now() < deadline) await nextEnd();
     }
-    return _query.call(this, db, query);
+    const send = () => _query.call(this, db, query);
+    if (db.inTransaction || NO_WRITE.test(query.sql) || holdersBeside(db).length === 0) return send();
+    return besideHolders(db, endOfWait(db), (briefly) => briefly(send), () => !db.inTransaction);
   };
 }
 

@@ -7,12 +7,14 @@ const { NEEDS_LOCK, attempts, isInside, noteWrite, offerLock } = require("./atte
 const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, nextEnd, state, transactions } = require("./driver");
 const { busy, isBusy } = require("./errors");
 const { beginUnlessHindered, isHindered, pause } = require("./hindered");
+const { besideHolders } = require("./holders");
 const { waitOutsideSQLite } = require("./knex");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
  * @typedef {import("./index").Knex} Knex
  * @typedef {import("./attempt").Attempt} Attempt
+ * @typedef {(step: () => unknown) => unknown} Briefly
  */
 
 const LONGEST_PAUSE_MS = 100;
@@ -64,7 +66,9 @@ function transaction(source, work, { timeout = 10_000, repeatable = false } = {}
   const open = transactions().get(db);
   if (open && (!open.mayAwait || (open.request && open.request === currentRequest()))) throw new TypeError(NESTED);
   noteWrite(db.name, db);
-  return repeat((attempt) => atOnce(db, work, attempt), timeout, repeatable);
+  /** @param {Attempt} attempt */
+  const run = (attempt) => besideHolders(db, attempt.deadline, (briefly) => atOnce(db, work, attempt, briefly), () => !attempt.wasCalled);
+  return repeat(run, timeout, repeatable);
 }
 
 /**
@@ -100,7 +104,7 @@ async function repeat(run, timeout, isRepeatable) {
  */
 function call(db, work, attempt) {
   Object.assign(transactions().get(db) ?? {}, { attempt });
-  Object.assign(attempt, { db, isOnStack: true, hasEffects: !attempt.isRepeatable });
+  Object.assign(attempt, { db, wasCalled: true, isOnStack: true, hasEffects: !attempt.isRepeatable });
   if (!attempt.isRepeatable) offerLock(db, true);
   try {
     return work();
@@ -114,11 +118,12 @@ function call(db, work, attempt) {
  * @param {Database} db
  * @param {() => any} work
  * @param {Attempt} attempt
+ * @param {Briefly} briefly
  */
-async function atOnce(db, work, attempt) {
+async function atOnce(db, work, attempt, briefly) {
   for (let wait; (wait = waitBefore(db, attempt)); ) await wait;
   if (db.inTransaction) throw busy("the connection is in another request's transaction");
-  beginUnlessHindered(db, () => beginAlone(db, beginning(attempt)));
+  beginUnlessHindered(db, () => briefly(() => beginAlone(db, beginning(attempt))));
   try {
     enclosed.set(db, attempt);
     const result = call(db, work, attempt);
@@ -148,19 +153,19 @@ async function atOnce(db, work, attempt) {
 async function inKnex(knex, work, attempt) {
   /** @type {Database} */
   const connection = await knex.client.acquireConnection();
-  /** @param {unknown} trx */
-  const container = async (trx) => {
+  /** @param {Briefly} briefly */
+  const container = (briefly) => async (/** @type {unknown} */ trx) => {
     // Knex can only send a plain BEGIN, which has done nothing yet.
     connection.exec("ROLLBACK");
     for (let wait; (wait = waitBefore(connection, attempt)); ) await wait;
-    beginUnlessHindered(connection, () => connection.exec(beginning(attempt)));
+    beginUnlessHindered(connection, () => briefly(() => connection.exec(beginning(attempt))));
     const result = await call(connection, () => work(trx), attempt);
     while (!attempt.hasLock && mustWait(connection, attempt)) await nextEnd();
     if (attempt.needsLock) throw busy(NEEDS_LOCK);
     return result;
   };
   try {
-    return await knex.transaction(container, { connection });
+    return await besideHolders(connection, attempt.deadline, (it) => knex.transaction(container(it), { connection }), () => !attempt.wasCalled);
   } finally {
     try {
       // On a local file Knex sends none after a COMMIT that has failed.

@@ -12,6 +12,8 @@ _MOST_WAITING, _STALLED_AFTER = 8, 3.0
 # Each change is one operation on a dictionary or a list. A lock could be left held by a fork.
 _calls: dict[str, list["Call"]] = {}
 _progress: dict[str, float] = {}
+# Those that have since refused one for more than other writers.
+_hindered: set[str] = set()
 
 
 class Call:
@@ -23,7 +25,7 @@ class Call:
         #: Its busy error is meant to free the thread, so it is not repeated.
         self.is_turned_away = False
 
-    def enter(self, db: sqlite3.Connection) -> None:
+    def enter(self, db: sqlite3.Connection, is_repeatable: bool) -> None:
         """Comes before each attempt begins. It is busy at once if enough others are waiting."""
         if self._database is None:
             self._database = _locking.ask(db, "PRAGMA pagefold_database") or ""
@@ -31,6 +33,8 @@ class Call:
                 _progress[self._database] = time.monotonic()
             _calls.setdefault(self._database, []).append(self)
         is_stalled = time.monotonic() > _progress[self._database] + _STALLED_AFTER
+        # The line for the lock may well be that long.
+        is_stalled &= is_repeatable or self._database in _hindered
         # A process with one database has nothing better for its threads to do.
         if is_stalled and len(_progress) > 1 and self not in _calls[self._database][:_MOST_WAITING]:
             self.is_turned_away = True
@@ -42,11 +46,15 @@ class Call:
     def note_progress(self) -> None:
         if self._database is not None:
             _progress[self._database] = time.monotonic()
+            _hindered.discard(self._database)
         self.leave()
 
     def note_refusal(self, db: sqlite3.Connection) -> None:
         """Comes when an attempt has failed to begin. The extension turns threads away too, as from an overloaded server."""
-        self.is_turned_away |= _locking.ask(db, "PRAGMA pagefold_hindrance") == "crowded"
+        hindrance = _locking.ask(db, "PRAGMA pagefold_hindrance")
+        self.is_turned_away |= hindrance == "crowded"
+        if self._database is not None:
+            (_hindered.add if hindrance else _hindered.discard)(self._database)
 
     def leave(self) -> None:
         if self._database is not None:

@@ -1,7 +1,7 @@
 """A view reads its user inside its transaction, as under `ATOMIC_REQUESTS`, though a decorator has loaded that before."""
 
 import copy
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any
 
 from django.db.models import Model
@@ -14,12 +14,14 @@ from ._objects import BORN_IN
 _LOADED = "pagefold_loaded"
 
 
+def _copy(values: dict[str, Any]) -> dict[str, Any]:
+    return {name: copy.deepcopy(it) if type(it) in (dict, list) else it for name, it in values.items() if name != "_state"}
+
+
 @receiver(post_init)
 def _note_loaded(sender: type, instance: Model, **_: object) -> None:
     if hasattr(sender, "USERNAME_FIELD"):
-        values = {name: copy.deepcopy(it) if type(it) in (dict, list) else it for name, it in vars(instance).items()}
-        del values["_state"]
-        vars(instance._state)[_LOADED] = values
+        vars(instance._state)[_LOADED] = _copy(vars(instance))
 
 
 @receiver(post_save)
@@ -33,6 +35,20 @@ def _note_saved(instance: Model, update_fields: Collection[str] | None = None, *
 def stored_user(request: object) -> Model | None:
     user = getattr(request, "user", None)
     return getattr(user, "_wrapped", user) if isinstance(user, Model) and not user._state.adding else None
+
+
+def keep(user: Model) -> Callable[[], None]:
+    """Returns a function that undoes what a lost call has since done to the user."""
+    state, others = user._state, vars(user).copy()
+    fields = _copy({it.attname: others[it.attname] for it in user._meta.concrete_fields if it.attname in others})
+    relations, loaded = state.fields_cache.copy(), vars(state).get(_LOADED, {}).copy()
+
+    def put_back() -> None:
+        vars(user).clear()
+        vars(user).update(others | _copy(fields))
+        vars(state).update({"fields_cache": relations.copy(), _LOADED: loaded.copy()})
+
+    return put_back
 
 
 def refresh(instance: Any, seen: set[int]) -> None:
