@@ -56,6 +56,7 @@ class Attempt:
         self.helpers = _threads.Helpers()
         self._has_effects = self._is_over = False
         self._thread = threading.get_native_id()
+        self._usual_wait_ms = 0
 
     def begin_statement(self, db: sqlite3.Connection) -> str:
         """What begins its transaction on `db`."""
@@ -64,6 +65,11 @@ class Attempt:
         _locking.wait_for_greenlets(db, self._whole.deadline)
         _locking.make_way(db)
         _locking.note_holder(db, has_lock=self.has_lock)
+        if _locking.has_greenlet_a_lock() and time.monotonic() < self._whole.deadline:
+            # Another process may be waiting for that one, and have this one.
+            self._usual_wait_ms = int(_locking.ask(db, "PRAGMA busy_timeout") or 0)
+            _locking.ask(db, f"PRAGMA busy_timeout = {min(self._whole.brief_wait_ms, self._usual_wait_ms)}")
+            self._whole.brief_wait_ms *= 2
         if not self.is_repeatable:
             return "BEGIN IMMEDIATE TRANSACTION locked"
         return "BEGIN EXCLUSIVE" if self.has_lock else "BEGIN IMMEDIATE TRANSACTION concurrent"
@@ -77,6 +83,9 @@ class Attempt:
             if self.db is not None:
                 self._whole.note_refusal(self.db)
             raise
+        finally:
+            if self.db is not None and self._usual_wait_ms:
+                _locking.ask(self.db, f"PRAGMA busy_timeout = {self._usual_wait_ms}")
 
     def call(self, work: Callable[[], T]) -> T:
         """Calls the function. The commit must come next."""
@@ -85,6 +94,7 @@ class Attempt:
         self._has_effects |= not self.is_repeatable
         if self.db is not None and not self.is_repeatable:
             self.helpers.offer = int(_locking.ask(self.db, _OFFER) or 0)
+            self.helpers.database = _locking.ask(self.db, "PRAGMA pagefold_database")
         try:
             result = work()
         finally:

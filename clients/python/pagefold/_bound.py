@@ -21,6 +21,8 @@ class Call:
 
     def __init__(self, timeout: float) -> None:
         self.deadline = time.monotonic() + timeout
+        #: For how long the next attempt may wait inside SQLite, if that stops a greenlet which has a lock.
+        self.brief_wait_ms = 20
         self._database: str | None = None
         #: Its busy error is meant to free the thread, so it is not repeated.
         self.is_turned_away = False

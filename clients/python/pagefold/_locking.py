@@ -18,6 +18,7 @@ from dataclasses import dataclass, field
 from typing import IO
 
 from ._load import lock_unnamed_transactions
+from ._threads import offered_databases
 
 COMMENTS = r"(?:\s|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/)*"
 BEGIN_BESIDE_OWN_LOCK = "BEGIN TRANSACTION concurrent"
@@ -145,7 +146,7 @@ def prepare(db: sqlite3.Connection, sql: str, may_only_read: bool = False) -> st
             note_holder(db)
             make_way(db)
             return _UNNAMED_BEGIN.sub(r"BEGIN\1 TRANSACTION locked", sql)
-        if _is_on and may_only_read and _own_holders(db):
+        if _is_on and may_only_read and (_own_holders(db) or _is_helping_holder(db)):
             return BEGIN_BESIDE_OWN_LOCK
         if _is_on:
             note_holder(db)
@@ -227,6 +228,16 @@ def wait_for_greenlets(db: sqlite3.Connection, at_least_until: float = 0) -> Non
         time.sleep(0.002)
 
 
+def has_greenlet_a_lock() -> bool:
+    """Whether another on this thread has that of any database."""
+    thread, me = threading.get_native_id(), threading.get_ident()
+    return any(it.has_lock and it.thread == thread and it.owner[1] != me for it in _holders.copy().values())
+
+
+def _is_helping_holder(db: sqlite3.Connection) -> bool:
+    return bool(offered := offered_databases()) and ask(db, "PRAGMA pagefold_database") in offered
+
+
 def _own_holders(db: sqlite3.Connection) -> list[sqlite3.Connection]:
     owner = (_owner.get(), threading.get_ident())
     return _holders_beside(db, lambda holder: holder.has_lock and holder.owner == owner)
@@ -243,7 +254,7 @@ def ask(db: sqlite3.Connection, pragma: str) -> str | None:
     with suppress(Exception), closing(sqlite3.Cursor(db) if isinstance(db, sqlite3.Connection) else db.cursor()) as cursor:
         cursor.row_factory = None
         [(answer,)] = cursor.execute(pragma).fetchall()
-        return answer if isinstance(answer, str) else str(answer, "utf-8")
+        return str(answer) if isinstance(answer, str | int) else str(answer, "utf-8")
     return None
 
 

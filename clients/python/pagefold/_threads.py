@@ -23,6 +23,7 @@ class Helpers:
         self.have_saved = self.is_over = False
         #: By this number the attempt's lock gives way to their writes.
         self.offer = 0
+        self.database: str | None = None
 
     def have_saved_nothing(self) -> bool:
         deadline = time.monotonic() + _SETTLING
@@ -35,6 +36,11 @@ class Helpers:
 
 # Those of which the running code is one.
 _joined: ContextVar[tuple[Helpers, ...]] = ContextVar("pagefold_helpers", default=())
+
+
+def offered_databases() -> list[str | None]:
+    """Those whose lock is held by a function that the running code works for."""
+    return [it.database for it in _joined.get() if it.offer and not it.is_over]
 
 
 def note_saved() -> None:

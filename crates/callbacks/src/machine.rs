@@ -56,6 +56,8 @@ pub struct Machine<H: HostView> {
     needs_late_rollback: bool,
     /// Whether such a driver has yet to end it.
     is_thought_open: bool,
+    /// Whether a statement has since started outside any transaction. It may have been a `SAVEPOINT`.
+    has_left_transaction: bool,
     /// Whether an inner `RELEASE` has failed. SQLite drops the savepoint before it lets its modules write.
     has_lost_savepoint: bool,
     /// What a write or a commit has failed with, if SQLite then rolls back.
@@ -112,6 +114,7 @@ impl<H: HostView> Default for Machine<H> {
             is_rollback_owed: false,
             needs_late_rollback: false,
             is_thought_open: false,
+            has_left_transaction: false,
             has_lost_savepoint: false,
             refusal: None,
             is_outlived: false,
@@ -209,6 +212,7 @@ impl<H: HostView> Machine<H> {
     /// The application begins a transaction. Some drivers believe that they are in it until a `COMMIT` or `ROLLBACK` succeeds.
     pub fn note_driver(&mut self, needs_late_rollback: bool) {
         (self.needs_late_rollback, self.is_thought_open) = (needs_late_rollback, needs_late_rollback);
+        self.has_left_transaction = false;
     }
 
     /// Any other of its statements is starting.
@@ -216,10 +220,12 @@ impl<H: HostView> Machine<H> {
         if !self.is_thought_open {
             return;
         }
+        self.has_left_transaction |= host.autocommit();
         let rolls_back = statement.rolls_back() && !statement.rolls_back_to_savepoint();
         if rolls_back || host.autocommit() && !self.is_rollback_owed {
             self.is_thought_open = false;
-        } else if statement.has_verb(&["commit", "end"]) && !host.autocommit() && self.check().is_ok() {
+        } else if statement.has_verb(&["commit", "end"]) && !self.has_left_transaction && self.check().is_ok()
+        {
             // It has got over any failure so far.
             self.is_rollback_owed = false;
         }
@@ -227,7 +233,8 @@ impl<H: HostView> Machine<H> {
 
     /// Refuses a write that would be saved by itself, though its driver is going to roll back and be told that it has.
     fn check_rolled_back(&self, host: &H) -> Result<(), Failure> {
-        let is_lone_write = || host.autocommit() && host.running().any(|it| it.writes() && !it.begins());
+        let is_outside = || self.has_left_transaction || host.autocommit();
+        let is_lone_write = || is_outside() && host.running().any(|it| it.writes() && !it.begins());
         if self.is_thought_open && self.is_rollback_owed && is_lone_write() {
             return Err(Failure::new(
                 codes::ABORT_ROLLBACK,

@@ -12,7 +12,8 @@ PROGRAM = """
     import gevent, pagefold, sys, time
     def sell():
         db = pagefold.connect('shop')
-        try: pagefold.transaction(db, lambda: (db.execute('UPDATE stock SET n = ?', db.execute('SELECT n - 1 FROM stock').fetchall()[0]),
+        try: pagefold.transaction(db, lambda: (db.execute('UPDATE stock SET n = ?',
+                    db.execute('SELECT n - 1 FROM stock').fetchall()[0]),
                     time.sleep(0.2))); print('saved')
         except Exception as error: print(error)
     def restock():

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Two Node processes that each serve two databases by `pagefold.transaction(knex, fn)` stop each other, though no function uses both.
+"""Two Node processes that each serve two databases by `pagefold.transaction(knex, fn)` stop each other.
 
 Cause: a function holds its database's lock while it awaits. A request for the other database then waits for that lock inside
 SQLite, which stops the event loop and so the holder. The other process does the same the other way round.

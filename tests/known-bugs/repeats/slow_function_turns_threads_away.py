@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""In a process with two databases, one function that takes 4 s makes others' `transaction(fn)` busy at once, whatever their timeout.
+"""In a process with two databases, one function that takes 4 s makes others' `transaction(fn)` busy at once.
 
 Cause: the function now has the lock, and `_bound` takes a line that has not moved for 3 s for a database that does not serve.
 The control's function takes 2 s.

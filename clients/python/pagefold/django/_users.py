@@ -2,8 +2,10 @@
 
 import copy
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from typing import Any
 
+from django.core.exceptions import ObjectDoesNotExist
 from django.db.models import Model
 from django.db.models.signals import post_init, post_save
 from django.dispatch import receiver
@@ -53,21 +55,22 @@ def keep(user: Model) -> Callable[[], None]:
 
 def refresh(instance: Any, seen: set[int]) -> None:
     """Brings an object and its loaded relations up to date. What the program has set on it stays, unless the row has changed."""
-    if id(instance) in seen or instance._state.adding:
-        return
     seen.add(id(instance))
     state, relations = vars(instance), instance._state.fields_cache
     loaded = vars(instance._state).get(_LOADED, {})
     fields = [it for it in instance._meta.concrete_fields if it.attname in state]
     rows = type(instance)._base_manager.db_manager(instance._state.db).filter(pk=instance.pk)
-    for row in rows.values(*(it.attname for it in fields)):
-        for field in fields:
-            if field.attname not in loaded or loaded[field.attname] != row[field.attname]:
-                loaded.pop(field.attname, None)
-                setattr(instance, field.attname, row[field.attname])
+    row = rows.values(*(it.attname for it in fields)).get()
+    for field in fields:
+        if field.attname not in loaded or loaded[field.attname] != row[field.attname]:
+            loaded.pop(field.attname, None)
+            setattr(instance, field.attname, row[field.attname])
     state.pop("_prefetched_objects_cache", None)
     for name, related in relations.copy().items():
-        if related is None or BORN_IN in vars(related._state):
-            del relations[name]
-        else:
-            refresh(related, seen)
+        if related is not None and (id(related) in seen or related._state.adding):
+            continue
+        del relations[name]
+        with suppress(ObjectDoesNotExist):
+            if related is not None and BORN_IN not in vars(related._state) and getattr(instance, name, None) == related:
+                relations[name] = related
+                refresh(related, seen)
