@@ -69,11 +69,11 @@ const STEPS = {
     endLost(runner);
     losers.delete(runner);
     if (undone.get(runner)) throw busy(UNDONE);
+    levelsOf(runner)[runner.transactionDepth] = runner;
     await step().catch((error) => {
       runner.isTransactionActive = runner.transactionDepth > 0;
       throw error;
     });
-    levelsOf(runner)[runner.transactionDepth - 1] = runner;
   },
   async commitTransaction(runner, step) {
     if (undone.get(runner)) throw busy(UNDONE);
@@ -150,6 +150,12 @@ function tellCallersApart(drivers) {
     const proxy = new Proxy(runner, {
       get(_, name) {
         if (name === "query" && undone.get(proxy)) return () => Promise.reject(busy(UNDONE));
+        if (name === "broadcaster") {
+          // Subscribers match events by their runner. One that has only joined a transaction gets no event at its end.
+          const begun = levels.get(runner.driver.databaseConnection) ?? [];
+          const owner = runner.transactionDepth === 0 || begun.includes(proxy) ? proxy : (begun[0] ?? proxy);
+          return Object.create(Reflect.get(runner, name), { queryRunner: { value: owner } });
+        }
         return (name === "manager" && manager) || Reflect.get(runner, name);
       },
       set(_, name, value) {

@@ -13,9 +13,9 @@ PROGRAM = """
     for name in 'ab': pagefold.connect(name).executescript('CREATE TABLE t AS SELECT 1 AS n').connection.close()
     child, end = sys.argv[1] != 'control' and os.fork(), time.monotonic() + 4
     def tenant(name):
-        db, longest = pagefold.connect(name), 0
+        db, longest = pagefold.connect(name, timeout=30), 0
         while (began := time.monotonic()) < end:
-            try: pagefold.transaction(db, lambda: (db.execute('UPDATE t SET n = n + 1'), time.sleep(0.002)), timeout=10)
+            try: pagefold.transaction(db, lambda: (db.execute('UPDATE t SET n = n + 1'), time.sleep(0.002)), timeout=60)
             except Exception as error: assert pagefold.is_busy(error)
             longest = max(longest, time.monotonic() - began)
             time.sleep(random.random() / 50)
@@ -24,4 +24,4 @@ PROGRAM = """
     child and os.waitpid(child, 0)
 """
 longest = max(map(float, must(with_python_package(PROGRAM, MODE)).split()))
-verdict(longest > 2.5, f"the longest call took {longest} s")
+verdict(longest > 25, f"the longest call took {longest} s")

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A `@concurrent` view's `request.user` keeps a relation whose row was deleted before its transaction, so a voucher is spent twice.
+"""A `@concurrent` view's `request.user` keeps a relation whose row was deleted before its transaction.
 
 Cause: `_users.refresh` leaves a loaded object as it is if it finds no row. In the control no decorator has loaded the relation.
 """
