@@ -8,6 +8,8 @@
 
 **Fix.** Before any database is adopted, the command gives each free name to its lost id. So it is listed, and can be neither opened nor created. The request is void once that id has a successor, so a late one undoes no drop.
 
+An independent tester broke the first form of this fix. After a recovery from a damaged backup had failed, its names kept out the databases of a sound backup with other ids. A name that was taken only for a copy now yields to any database that is recovered under it (`regions/failed_recovery_keeps_names_from_next`).
+
 **Test.** `a_query_of_all_databases_fails_while_only_some_have_come_back`, and the walks of `tests/tests/recovery/walk.rs`.
 
 **Cost.** One write for each database. The name of one that can't be recovered stays lost, and fails each `backup`, until `drop --forever` gives it up. One with no readable checkpoint, or with histories still to choose from, is named by `recover` but not listed.

@@ -47,6 +47,10 @@ pub fn latest<'a>(history: &History<'a>) -> &'a Checkpoint {
         .collect();
     // An id that has had no owner, as when it came back dropped, has not been seen since its last commit.
     let current = level.iter().filter(|it| !level.iter().any(|other| other.succeeds(it)));
+    // But it was seen when it was dropped.
+    let all = current.clone();
+    let current =
+        current.filter(|it| !all.clone().any(|other| it.is_twin_of(other) && it.has_missed_drop_of(other)));
     // Sequence numbers say nothing between ids that have gone on side by side.
     let seen_last = current.max_by_key(|it| (it.through, it.sequence())).expect("a history has a tip");
     level

@@ -277,7 +277,7 @@ async fn survey_and_recover(
         }
     }
     twins::join(&mut databases);
-    recovery.note_unreadable(other.unwrap_or(own).survey, &databases, &named).await?;
+    let only_named = recovery.note_unreadable(other.unwrap_or(own).survey, &databases, &named).await?;
     if other.is_some() && options.release {
         recovery.note_unreadable(own.survey, &databases, &BTreeMap::new()).await?;
     }
@@ -299,6 +299,12 @@ async fn survey_and_recover(
         recovery.attempt("some of the cluster's log", fork_entries::copy(&**from, cluster, labels)).await;
     }
     recovery.bring_back(&databases).await?;
+    if !only_named.is_empty() {
+        // A name that an earlier recovery took may have gone to a database from this source.
+        for it in cluster.call(|admin| admin.list()).await?.iter().filter(|it| only_named.contains(&it.id)) {
+            recovery.note_missing(it.name.as_str(), it.id);
+        }
+    }
     if !options.dry_run {
         recovery.forget_the_gone(&databases, &named).await;
         recovery.end_expired_drops().await;
@@ -762,13 +768,15 @@ impl Recovery<'_> {
         }
     }
 
+    /// Returns, and does not note, those of which only the catalog knows.
     async fn note_unreadable(
         &self,
         survey: &Survey,
         databases: &BTreeMap<DatabaseId, Tips<'_>>,
         named: &BTreeMap<DatabaseId, Name>,
-    ) -> Result<(), Error> {
-        let mut lost: BTreeMap<_, _> = survey.unreadable(true).collect();
+    ) -> Result<BTreeSet<DatabaseId>, Error> {
+        let unreadable: BTreeMap<_, _> = survey.unreadable(true).collect();
+        let (mut lost, mut only_named) = (unreadable.clone(), BTreeSet::new());
         if let Some(why) = survey.unfinished().filter(|_| self.options.only.is_empty()) {
             self.note(why.into());
         }
@@ -783,9 +791,17 @@ impl Recovery<'_> {
             if named.contains_key(&id) && self.examine(id).await? != Condition::Lost {
                 continue;
             }
-            self.note(format!("{name} is not recovered: all in checkpoints/{id} is missing or damaged"));
+            if unreadable.contains_key(&id) {
+                self.note_missing(&name, id)
+            } else {
+                _ = only_named.insert(id)
+            }
         }
-        Ok(())
+        Ok(only_named)
+    }
+
+    fn note_missing(&self, name: &str, id: DatabaseId) {
+        self.note(format!("{name} is not recovered: all in checkpoints/{id} is missing or damaged"));
     }
 
     async fn release(&self, own: &Survey, databases: &BTreeMap<DatabaseId, Tips<'_>>) -> Result<(), Error> {

@@ -24,6 +24,7 @@
 //! | `forked/<parent>/<request>` | the first group | that this request has named a fork |
 //! | `recovered/<database>` | the first group | the id under which a lost database came back |
 //! | `published/<database>` | the first group | that a recovery has given it its name |
+//! | `expected/<database>` | the first group | that it has its name only until a recovery brings some database of that name |
 //! | `untold/<database>` | the first group | what its recovery has lost, until a command has said so |
 //! | `secret` | the first group | what a call from a recovery must prove; see `recovery::calls` |
 //! | `suspended/<random>` | every group | databases that another cluster says it has recovered |

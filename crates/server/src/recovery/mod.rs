@@ -39,6 +39,11 @@ fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
     Key::new(&first.records, format!("recovered/{lost}"))
 }
 
+/// Says that a lost id has its name only because a recovery set out to copy it in.
+fn expected(first: &Group, lost: DatabaseId) -> Key<'_, ()> {
+    Key::new(&first.records, format!("expected/{lost}"))
+}
+
 /// Whether this cluster has a database that the pack store knows of.
 pub async fn examine(groups: &Groups, archive: &Archive, database: DatabaseId) -> Result<Condition, Refusal> {
     let state = OwnershipRecord::of(groups, database).await?.map(|ownership| ownership.state.as_listed());
@@ -176,6 +181,9 @@ impl Node {
         if name.get().await?.is_none()
             && examine(&self.groups, &self.archive, lost.id).await? == Condition::Lost
         {
+            if self.archive.last_checkpoint(lost.id).await.map_err(refusal::of)?.is_none() {
+                expected(&first, lost.id).set(Some(&())).await?;
+            }
             name.create_with(&lost, [successor(&first, lost.id).change(None, None)]).await?;
         }
         Ok(())
@@ -506,6 +514,13 @@ impl Node {
         let Some(named) = self.catalog.listed(&listing.name).await? else {
             return self.catalog.register_again(listing, guard).await;
         };
+        // The recovery that took the name may have failed, and this one be from another source.
+        if expected(&self.groups.first(), named).get().await?.is_some()
+            && OwnershipRecord::of(&self.groups, named).await?.is_none()
+        {
+            self.catalog.free_name_of(&listing.name, named).await?;
+            return self.catalog.register_again(listing, guard).await;
+        }
         // A catalog that has gone back has missed that drop.
         if examine(&self.groups, &self.archive, named).await? == Condition::Lost
             && let Some(last) = self.archive.last_checkpoint(named).await.map_err(refusal::of)?
