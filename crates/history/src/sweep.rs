@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagefold_format::{DatabaseId, Version};
+use pagefold_format::{DatabaseId, Locator, Version};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 
 use crate::cells::OtherCells;
 use crate::checkpoint::Checkpointer;
 use crate::keys::{self, Fence, Keys, only};
-use crate::layer::{LayerId, folder_of};
+use crate::layer::{GUESTS, LayerId, folder_of};
 use crate::layer_refs::PackNumbers;
 use crate::manifest::Manifest;
 use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History, Presence};
@@ -240,15 +240,14 @@ impl Archive {
         Ok(packs.iter().filter_map(|pack| LayerId::of_pack(home, host, &pack.name)).collect())
     }
 
-    /// For an id whose manifest is gone. Any group may have been the first of its cell before a retirement.
+    /// Each group that has guests, for an id whose manifest is gone. One in each cell is added, which finds out a bare mount point.
     async fn all_hosts(&self) -> Result<OtherCells, Error> {
         let (store, cells) = (&self.packs.store, self.packs.store.cell_count());
-        let groups = match &self.options.every_store {
-            Some(every_store) => every_store().await?.len(),
-            None => 1,
-        };
-        let all = (0..cells).filter_map(|cell| store.group_in(cell)).chain((0..=u16::MAX).take(groups));
-        Ok(OtherCells { used: all.filter(|_| cells.max(groups) > 1).collect(), ..OtherCells::default() })
+        let starts = store.folders_in(GUESTS).await?;
+        let mut used =
+            BTreeSet::from_iter(starts.iter().filter_map(|start| start.parse().ok().map(Locator::group_at)));
+        used.extend((0..cells).filter(|_| cells > 1).filter_map(|cell| store.group_in(cell)));
+        Ok(OtherCells { used, ..OtherCells::default() })
     }
 
     async fn held(&self, home: DatabaseId, holder: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {

@@ -634,6 +634,10 @@ impl PackStore for Marked {
         self.store.folders().await
     }
 
+    async fn folders_in(&self, folder: &str) -> Result<BTreeSet<String>, PackError> {
+        self.store.folders_in(folder).await
+    }
+
     async fn delete(&self, name: &str) -> Result<(), PackError> {
         // In a bare mount point every delete succeeds.
         if self.may_be_unmounted() {
@@ -678,6 +682,10 @@ impl PackStore for Marked {
 
     fn cell(&self, cell: usize) -> Option<&dyn PackStore> {
         self.store.cell(cell)
+    }
+
+    fn groups_in(&self, cell: usize) -> Vec<u16> {
+        self.store.groups_in(cell)
     }
 
     fn cell_of_group(&self, group: u16) -> usize {

@@ -116,7 +116,7 @@ pub struct Members {
     archive: Arc<Archive>,
 }
 
-fn key(home: &Group, position: u64) -> Key<'_, Member> {
+pub fn key(home: &Group, position: u64) -> Key<'_, Member> {
     Key::new(&home.records, format!("member/{position:016x}"))
 }
 

@@ -258,6 +258,10 @@ impl PackStore for Cells {
         Ok(folders.into_iter().collect())
     }
 
+    async fn folders_in(&self, folder: &str) -> Result<BTreeSet<String>, PackError> {
+        Ok(self.in_all(|store| store.folders_in(folder)).await?.into_iter().flatten().collect())
+    }
+
     async fn delete(&self, name: &str) -> Result<(), PackError> {
         if let Some(cell) = self.cell_of(folder_of(name)) {
             return self.change(cell, |store| store.delete(name)).await;
@@ -294,6 +298,10 @@ impl PackStore for Cells {
 
     fn cell_count(&self) -> usize {
         self.cells.len()
+    }
+
+    fn groups_in(&self, cell: usize) -> Vec<u16> {
+        (0..).zip(&self.groups).filter(|(_, it)| **it == cell).map(|(group, _)| group).collect()
     }
 
     fn cell_of_group(&self, group: u16) -> usize {

@@ -1,5 +1,6 @@
 //! The pack store's engines, all through the `object_store` crate.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -202,6 +203,17 @@ impl PackStore for Objects {
             listing.map_err(unavailable)?.common_prefixes.into_iter().map(String::from).collect();
         folders.sort_unstable();
         Ok(folders)
+    }
+
+    async fn folders_in(&self, folder: &str) -> Result<BTreeSet<String>, PackError> {
+        let path = Path::from(folder);
+        let listing = self.endpoints.call(|store| store.list_with_delimiter(Some(&path))).await;
+        Ok(listing
+            .map_err(unavailable)?
+            .common_prefixes
+            .iter()
+            .filter_map(|it| Some(it.filename()?.into()))
+            .collect())
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {

@@ -75,6 +75,13 @@ pub trait PackStore: Send + Sync + 'static {
         Ok(folders.into_iter().collect())
     }
 
+    /// The same for what follows a folder in the names that begin with it.
+    async fn folders_in(&self, folder: &str) -> Result<BTreeSet<String>, PackError> {
+        let next_part =
+            |pack: &PackEntry| Some(pack.name.get(folder.len() + 1..)?.split_once('/')?.0.to_owned());
+        Ok(self.list(folder).await?.iter().filter_map(next_part).collect())
+    }
+
     /// Removes a pack, if it exists.
     async fn delete(&self, name: &str) -> Result<(), PackError>;
 
@@ -123,6 +130,11 @@ pub trait PackStore: Send + Sync + 'static {
         (0..=u16::MAX)
             .take_while(|_| cell < self.cell_count())
             .find(|group| self.cell_of_group(*group) == cell)
+    }
+
+    /// All that it is known to have. Any may have been the first, before another cell was retired into it.
+    fn groups_in(&self, cell: usize) -> Vec<u16> {
+        Vec::from_iter(self.group_in(cell))
     }
 
     /// Whether a commit group's packs are where a server that has not been told of the group would look.

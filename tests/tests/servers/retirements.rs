@@ -122,3 +122,20 @@ fn a_database_does_without_a_cell_that_it_has_left() {
     pagefold.open(&name).run("INSERT INTO t VALUES (1)");
     run(&pagefold, &format!("gc {name} --purge"));
 }
+
+#[test]
+fn a_smaller_cluster_releases_the_packs_that_had_been_moved() {
+    let site = Site::new();
+    let mut old = site.serve([0, 1, 1], "0");
+    let name = create_in(&old, 0);
+    run(&old, &format!("move {name} --cell 1"));
+    run(&old, &format!("drop {name} --yes"));
+    run(&old, "cluster retire-cell 1 --into 0");
+    old.stop();
+    let new = Pagefold::serve_with(&["--packs", site.cell(0).to_str().unwrap()]);
+    run(&new, "recover --yes");
+    assert!(!files_in(&site.cell(0).join("guests")).is_empty());
+    run(&new, &format!("drop {name} --forever --yes"));
+    run(&new, "recover --release --yes");
+    assert!(files_in(&site.cell(0)).iter().all(|file| !file.starts_with(site.cell(0).join("guests"))));
+}

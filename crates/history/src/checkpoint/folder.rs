@@ -115,10 +115,9 @@ impl Folder {
     /// Looks in every cell that answers, unless it has found a checkpoint already.
     pub(crate) async fn search(&mut self, store: &dyn PackStore) -> Result<(), Error> {
         if self.entries.is_empty() && store.cell_count() > 1 {
-            let list = |cell| list_if_up(store, self.id, cell).boxed();
-            for listed in
-                join_all(Vec::from_iter((0..store.cell_count()).map(list))).await.into_iter().flatten()
-            {
+            let list = |host| list_if_up(store, self.id, host).boxed();
+            let hosts = (0..store.cell_count()).flat_map(|cell| store.groups_in(cell));
+            for listed in join_all(Vec::from_iter(hosts.map(list))).await.into_iter().flatten() {
                 self.add(listed?);
             }
         }
@@ -412,9 +411,8 @@ impl Folder {
 async fn list_if_up(
     store: &dyn PackStore,
     id: DatabaseId,
-    cell: usize,
+    host: u16,
 ) -> Option<Result<Vec<PackEntry>, PackError>> {
-    let host = store.group_in(cell)?;
     store.measure_space(host).await?;
     Some(store.list(&folder_of(id, Some(host))).await)
 }

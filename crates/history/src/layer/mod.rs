@@ -74,8 +74,11 @@ impl From<LayerId> for StoredId {
 
 /// The folder of a database's layers in one cell. The pack store goes by the first id in a name.
 pub(crate) fn folder_of(home: DatabaseId, host: Option<u16>) -> String {
-    host.map_or_else(|| home.to_string(), |group| format!("guests/{}/{home}", Locator::start_of(group)))
+    host.map_or_else(|| home.to_string(), |group| format!("{GUESTS}/{}/{home}", Locator::start_of(group)))
 }
+
+/// The folder of the layers that are not in their home's own cell.
+pub(crate) const GUESTS: &str = "guests";
 
 impl LayerId {
     /// The folder that has its own, and those of its home's other layers in the same cell.
