@@ -19,7 +19,7 @@ pub struct Args {
     /// Remove from packs and disk caches every byte that no kept version has, whatever that costs
     #[arg(long)]
     purge: bool,
-    /// The servers that have been stopped, or silent for an hour, will not return, and their disks are wiped. No purge asks them again
+    /// The servers that have been stopped, or stay silent for 10 s, will not return, and their disks are wiped. No purge asks them again
     #[arg(long, requires = "purge")]
     forget_stopped_servers: bool,
     /// Leave the follower's copy alone, since you purge that yourself
@@ -74,7 +74,13 @@ fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<(Vec<String>, Opti
     }
     // A pack that a fork shares can have later versions than the fork does.
     for fork in &copies.forks {
-        copies.servers.extend(admin.purge_relative(fork.as_str())?.copies.unwrap_or_default().servers);
+        match admin.purge_relative(fork.as_str()) {
+            Err(pagefold_client::Error::NotFound(_)) => {
+                copies.other_forks += 1;
+                continue;
+            }
+            theirs => copies.servers.extend(theirs?.copies.unwrap_or_default().servers),
+        }
         notes.push(format!("Its relative {fork} was purged too, and keeps its own versions."));
     }
     if copies.other_forks > 0 {
