@@ -20,6 +20,6 @@ mutex left it usable with an event missed.
 A panic in a read still fails only that request: it has changed nothing, and a reader must not be able to have a database set aside.
 
 **Tests.** `node::tests::panics`, `a_panic_in_a_shared_loop_ends_the_process`, `a_file_that_has_panicked_lets_go_of_its_lock_and_fails_every_call`,
-`a_loop_outlasts_a_panic` and `a_lookup_that_panics_fails`. The supervisor's loops and the trace callback have none, since nothing can make them panic from outside.
+`a_loop_outlasts_a_panic` and `a_lookup_that_panics_fails`. All but those last two were seen to fail with the fix turned off. The supervisor's loops and the trace callback have none, since nothing can make them panic from outside.
 
 **Cost.** Two reads of a counter for each use of the owner's lock, and the checks for overflow. Neither was measured by itself.
