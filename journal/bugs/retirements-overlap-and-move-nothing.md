@@ -14,7 +14,8 @@
 
 **Not chosen.** Putting in the successor first would only move the signpost's loss to `--cancel`.
 
-**Left.** The pack store has no fence. A server that is paused for over 22 s while it copies can still finish up to 8 puts after a cancel.
+**Left.** The pack store has no fence. A server that is paused for over 22 s while it copies can still finish up to 8 puts after a cancel
+(`operator/late_copy_outlives_cancel`). No wait is long enough for every such put, so a cure has to sweep the former successor later. That was not tried.
 Servers of 5645dc8 take no lease.
 
 **Tests.** In tests/known-bugs: `operator/copy_of_etcd_cancels_retirement`, `retirement_copies_on_after_cancel`, `two_retirements_of_one_cell_succeed`,

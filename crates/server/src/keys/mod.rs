@@ -28,6 +28,8 @@
 //! | `untold/<database>` | the first group | what its recovery has lost, until a command has said so |
 //! | `secret` | the first group | what a call from a recovery must prove; see `recovery::calls` |
 //! | `suspended/<random>` | every group | databases that another cluster says it has recovered |
+//! | `retiring` | the first group | who may take a step in retiring a cell; see `retirement::turn` |
+//! | `cache/<hash>`, `cache-at/<hash>` | a server's home group | a disk cache, by its place and by its address; see `caches` |
 //! | `backup` | the first group | where the last backup went, and when it began |
 //! | `region` | every group | the cluster's source or follower; see `region` |
 //! | `region-recovered` | the first group | the identity and the ties that a recovery has brought back |
