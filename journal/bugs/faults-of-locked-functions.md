@@ -11,9 +11,10 @@
 | `knex_functions_of_two_databases_deadlock`, `greenlets_of_two_databases_deadlock` | Two processes stopped each other. Each waited inside SQLite while a function of its own had the other database's lock. | Beside such a function the wait is 20 ms, and doubles each time. |
 | `slow_function_turns_threads_away` | Calls were busy at once behind one of 4 s. The line for the lock was taken for an outage. | Only a hindrance counts for them. |
 | `reading_thread_costs_function_its_lock` | Under the middleware, a job's SQLAlchemy session took the function's lock just to read. | It reads beside it. |
+| `function_waits_for_its_greenlet` | Under gevent, a function's thread waited 5 s for its turn behind that function. | It waits only for others. |
 
 **Cost.** A database whose lock is held for long can take all of a Python process's threads for their `timeout`.
 
-Still open: `greenlet_takes_functions_lock`, where the write could only stop the holder; `function_waits_for_its_pools_job`, since nothing ties an older thread to the function; and
+Still open: `greenlet_takes_functions_lock`, where the write could only stop the holder; `function_waits_for_its_pools_job` and `function_waits_for_queued_function`, since nothing ties an older worker to the function; and
 `typeorm_overlap_loses_confirmed_commit`. There the cure is to have one transaction wait for another, but TypeORM's nested ones look the same, and would wait for ever.
 By the code, a bare write or one of Knex's own transactions can still stop another database's function in the same way, until its busy timeout.
