@@ -138,7 +138,10 @@ impl Node {
             Request::Lock => self.lock_for_recovery(0).await?,
             Request::LockFor(run) => self.lock_for_recovery(run).await?,
             Request::Unlock => Lock::of(&self.groups, store, 0).await?.release().await?,
-            Request::UnlockFor(run) => Lock::of(&self.groups, store, run).await?.release().await?,
+            Request::UnlockFor(run) => {
+                Lock::of(&self.groups, store, run).await?.release().await?;
+                self.recover_ties_without_databases().await?;
+            }
             Request::KeepName(lost) => self.keep_name(lost).await?,
             Request::SetUntold(new) => untold::set(&self.groups.first(), &new).await?,
             Request::ListUntold { after } => {

@@ -169,6 +169,21 @@ impl Node {
         self.take_on_own(&read_stored(self.archive.pack_store(), 0).await?).await
     }
 
+    /// The same at the end of a recovery in a pack store that has no database to bring back.
+    pub async fn recover_ties_without_databases(&self) -> Result<(), Refusal> {
+        let store = self.archive.pack_store();
+        if unless_ties_are_lost(&self.groups, store).await.is_ok() {
+            return Ok(());
+        }
+        let (folders, now) =
+            (Folder::read_all(store).await.map_err(refusal::of)?, self.archive.trusted_clock().now());
+        let are_gone = folders
+            .values()
+            .filter_map(|(_, found)| found.checkpoints.first())
+            .all(|it| it.dropped().is_some_and(|dropped| dropped.until <= now));
+        if are_gone { self.recover_ties_if_blank().await } else { Ok(()) }
+    }
+
     async fn take_on_own(&self, stored: &[StoredTies]) -> Result<(), Refusal> {
         let (identity, ties) = (self.region_identity().await?, self.region.ties());
         let peers =
