@@ -1,0 +1,31 @@
+"""SQLite 3.44 with SQLITE_DEBUG aborts the process if a trace callback is set while a statement is open.
+
+The control has no callback of the extension's. Cause: SQLite asserts that a statement which began with the profile event on ends
+with it on, and the extension turns that event on.
+"""
+
+import os
+import signal
+
+from lib import TMP, C, Db, P, S, need, serve, use_sqlite, verdict
+
+use_sqlite("SQLITE_WITH_DEBUG")
+serve()
+
+
+def has_aborted(name):
+    if child := os.fork():
+        return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == -signal.SIGABRT
+    db, log = Db(name), C.CFUNCTYPE(C.c_int, C.c_uint, P, P, P)(lambda *_: 0)
+    if name == ":memory:":
+        # This takes the place of the extension's callback for good.
+        S.sqlite3_trace_v2(db.p, 1, log, None)
+    db.execute("CREATE TABLE t AS SELECT 1")
+    query = db.prepare("SELECT * FROM t")
+    query.step(), S.sqlite3_trace_v2(db.p, 1, log, None), query.reset()
+    os._exit(0)
+
+
+os.chdir(TMP)
+need(not has_aborted(":memory:"), "SQLite aborts by itself")
+verdict(has_aborted("traced"), "the process was aborted")
