@@ -18,3 +18,4 @@
 Still open: `greenlet_takes_functions_lock`, where the write could only stop the holder; `function_waits_for_its_pools_job` and `function_waits_for_queued_function`, since nothing ties an older worker to the function; and
 `typeorm_overlap_loses_confirmed_commit`. There the cure is to have one transaction wait for another, but TypeORM's nested ones look the same, and would wait for ever.
 By the code, a bare write or one of Knex's own transactions can still stop another database's function in the same way, until its busy timeout.
+So can a repeatable function, probably at its commit, as the two `mixed_` scripts show. No cure for that was tried.
