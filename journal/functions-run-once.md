@@ -36,7 +36,8 @@ What is lost: a function that waits for another *process* to write its database 
 ## Tests
 
 `inputs.py` and `inputs.js` test the default for each driver. They replace the cases for each kind of input, including those that had been loosened to allow a busy error: now no rival may get in and there is exactly one call.
-The earlier tests of repeats are unchanged, apart from declaring their functions repeatable. Three scripts had their rival commit inside the function, which the lock prevents.
+For a repeatable function the promise of the same inputs is withdrawn, with its tests of bodies, lazy loads and cursors. `repeatable_function_uses_input_up` shows that, and stays open.
+The other tests of repeats are unchanged, apart from declaring their functions repeatable. Three scripts had their rival commit inside the function, which the lock prevents.
 `login_required_view_has_stale_user` now has it between the decorator and the view, `repeat_misses_nested_items` lets it be kept out and demands the right row, and `local_write_stops_knex_repeat` declares its function.
 
 ## What it costs

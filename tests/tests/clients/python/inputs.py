@@ -223,6 +223,12 @@ class SQLAlchemy(Case):
         pagefold.connect("shop").executescript("INSERT INTO visits(guest_id) VALUES (1)")
         self.assertEqual(self.transaction(lambda it: (it.add(Visit(guest=guest)), len(it.get(Guest, 1).visits))[1]), 2)
 
+    def test_a_repeatable_function_may_not_refer_to_it(self):
+        guest = self.older_guest()
+        with self.assertRaisesRegex(InvalidRequestError, "make or load this Guest"):
+            pagefold.sqlalchemy.transaction(sessions, lambda it: it.add(Visit(guest=guest)), repeatable=True)
+        self.assertEqual(column("SELECT guest_id FROM visits"), [])
+
     def test_nor_can_it_be_changed_or_deleted_that_way(self):
         for work in [
             lambda it, guest: (setattr(guest, "credits", 4), it.add(Visit(guest=guest))),
