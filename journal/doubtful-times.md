@@ -112,3 +112,11 @@ one address, so none overrules another, and those commits were misdated. The che
 A clock that is stepped twice a minute, as in some virtual machines, added an interval to the manifest each time, without end. It now keeps 64, and joins the closest.
 
 **Not tried:** overruling a clock that is under a minute off (`slightly_wrong_clock_is_not_overruled`). The close reading of heartbeats would allow a limit of a few seconds.
+
+## A second reading of the checker
+
+The fault check first excused refusals for 600 s before any step back, for 5 s after one, and after every step of one server. An independent reader found that this
+allowed more than the rule needs. It now excuses no time before a commit that was known before the step, none after it, and one server's step forward only if a commit was dated ahead.
+No fault round was run with that narrower checker.
+
+That reader also found a cost. Times that the date skips within one boot, while no server runs, were answered rightly and are now refused. That is a known issue.

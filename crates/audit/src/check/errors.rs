@@ -15,8 +15,6 @@ const REASONS: [&str; 3] = ["expired", "in the future", "before the database was
 const BEYOND_A_REGION: [&str; 2] = ["has not reached this follower", "fenced"];
 /// A pin outlasts this much silence with time to spare, after a takeover too.
 const BRIEF: Micros = 10 * SECOND;
-/// A server whose clock has been put right goes by the others' word until it has heard that theirs are too.
-const TO_COMPARE_CLOCKS: Micros = 5 * SECOND;
 
 pub fn check(history: &History) -> Vec<String> {
     let mut violations = Vec::new();
@@ -46,16 +44,28 @@ fn asks_for_doubtful_time(history: &History, transaction: &Transaction) -> bool 
     let Mode::AtTime(time) = transaction.request.mode else { return false };
     let (moment, is_one_machine) = (time - history.record.wall_clock, history.record.clock_error == 0);
     let [skew, owner_skew] = [SKEW, OWNER_SKEW].map(|seconds| Micros::from(seconds) * SECOND);
+    // Each commit's date, with a moment at which it was known.
+    let dates = || {
+        let all = history.transactions.iter();
+        all.flat_map(|it| {
+            stamps(it).filter_map(|stamp| Some((stamp.time - history.record.wall_clock, it.answer.end?)))
+        })
+    };
+    let has_dated_ahead = || dates().any(|(date, known)| date > known + SECOND);
     let reach = |kind: &String| match kind.as_str() {
         "AllServers:ClockForward" => Some((0, skew)),
-        "AllServers:ClockBack" => Some((skew, if is_one_machine { 0 } else { TO_COMPARE_CLOCKS })),
-        "Server:ClockForward" if is_one_machine => Some((0, owner_skew)),
+        "AllServers:ClockBack" => Some((skew, 0)),
+        "Server:ClockForward" if is_one_machine && has_dated_ahead() => Some((0, owner_skew)),
         "Server:ClockBack" if is_one_machine => Some((skew, 0)),
         _ => None,
     };
     let explains = |mark: &Mark| {
         let covers = |(before, after)| (mark.start - before..=mark.recovered + after).contains(&moment);
-        mark.start <= transaction.request.start && mark.kinds.iter().filter_map(reach).any(covers)
+        let is_before_a_sound_commit =
+            || moment < mark.start && dates().any(|(date, known)| known < mark.start && moment <= date);
+        !is_before_a_sound_commit()
+            && mark.start <= transaction.request.start
+            && mark.kinds.iter().filter_map(reach).any(covers)
     };
     history.record.marks.iter().any(explains)
         && history.transactions.iter().flat_map(|other| stamps(other)).all(|stamp| stamp.time != time)

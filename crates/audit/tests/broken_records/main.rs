@@ -267,6 +267,9 @@ fn a_time_is_in_doubt_only_where_a_wrong_clock_could_not_be_overruled() {
     let is_excused = |kind: &str, start, mode, text| {
         let mut record = right();
         record.clock_error = kind.ends_with(" of several machines").into();
+        if kind.ends_with(" that dates a commit") {
+            record.transactions[READER].answer.saw = Some(Stamp { version: 3, time: 120 * SECOND });
+        }
         let (kinds, end) = (vec![kind.split(' ').next().unwrap().into()], start + 10);
         record.marks.push(Mark { kinds, start, end, recovered: end, wrong_clock: true, ..Mark::default() });
         record.transactions[SNAPSHOT].request.mode = mode;
@@ -277,8 +280,14 @@ fn a_time_is_in_doubt_only_where_a_wrong_clock_could_not_be_overruled() {
     assert!(!is_excused(ALL, 250, Mode::AtTime(299), "no answer"));
     assert!(!is_excused("Server:ClockForward of several machines", 250, Mode::AtTime(299), DOUBT));
     assert!(!is_excused("Server:ClockBack of several machines", 250, Mode::AtTime(255), DOUBT));
-    assert!(is_excused("Server:ClockForward", 250, Mode::AtTime(299), DOUBT));
-    assert!(!is_excused("Server:ClockForward", 250, Mode::AtTime(121 * SECOND), DOUBT));
+    assert!(!is_excused("Server:ClockForward", 250, Mode::AtTime(299), DOUBT));
+    assert!(is_excused("Server:ClockForward that dates a commit", 250, Mode::AtTime(299), DOUBT));
+    assert!(is_excused("AllServers:ClockBack", 250, Mode::AtTime(201), DOUBT));
+    assert!(
+        !is_excused("AllServers:ClockBack", 250, Mode::AtTime(199), DOUBT),
+        "a time before a sound commit"
+    );
+    assert!(!is_excused("Server:ClockForward that dates a commit", 250, Mode::AtTime(121 * SECOND), DOUBT));
     assert!(is_excused("AllServers:ClockBack", 250, Mode::AtTime(255), DOUBT));
     assert!(!is_excused("AllServers:ClockBack", 250, Mode::AtTime(299), DOUBT));
     assert!(!is_excused(ALL, 250, Mode::AtTime(249), DOUBT), "a time before the jump");
