@@ -74,7 +74,7 @@ pub fn survey<'a>(
         }
         !is_own
     });
-    deleted.extend(deleted_of_all(&kin, steps));
+    deleted.extend(deleted_of_all(&kin, &all, steps));
     let judge = |name, ledger: Ledger| {
         if unfinished.contains(name) {
             let why = "it is empty, since a `create --from` or an `import` has not finished; run that again, or drop it";
@@ -172,7 +172,11 @@ fn ahead<'a>(
 }
 
 /// The deleted steps before one of the folder's that several of these have had, and that none has gone past without.
-fn deleted_of_all(kin: &[(Name, Ledger)], steps: &[Step]) -> BTreeMap<String, Name> {
+fn deleted_of_all(
+    kin: &[(Name, Ledger)],
+    own: &[(&Name, &Ledger)],
+    steps: &[Step],
+) -> BTreeMap<String, Name> {
     let mut deleted = BTreeMap::new();
     for (name, ledger) in kin {
         deleted.extend(ledger.deleted(steps).map(|step| (step.clone(), name.clone())));
@@ -182,7 +186,11 @@ fn deleted_of_all(kin: &[(Name, Ledger)], steps: &[Step]) -> BTreeMap<String, Na
         let next = steps.iter().find(|it| rank.compare(&Rank::of(&it.name)) == Some(Ordering::Less));
         let (with, without): (Vec<_>, Vec<_>) =
             kin.iter().partition(|(_, ledger)| ledger.0.contains_key(step));
-        next.is_some_and(|next| with.len() > 1 && !without.iter().any(|(_, ledger)| has(ledger, next)))
+        let has_passed =
+            |next| own.iter().any(|(_, ledger)| has(ledger, next) && !ledger.0.contains_key(step));
+        next.is_some_and(|next| {
+            with.len() > 1 && !has_passed(next) && !without.iter().any(|(_, ledger)| has(ledger, next))
+        })
     });
     deleted
 }
