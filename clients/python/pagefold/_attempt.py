@@ -60,7 +60,7 @@ class Attempt:
 
     def begin_statement(self, db: sqlite3.Connection) -> str:
         """What begins its transaction on `db`."""
-        self.db = self.helpers.connection = db
+        self.db = db
         self._whole.enter(db, self.is_repeatable)
         _locking.wait_for_greenlets(db, self._whole.deadline)
         _locking.make_way(db)

@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from typing import IO
 
 from ._load import lock_unnamed_transactions
-from ._threads import is_helping, offered_databases
+from ._threads import offered_databases
 
 COMMENTS = r"(?:\s|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/)*"
 BEGIN_BESIDE_OWN_LOCK = "BEGIN TRANSACTION concurrent"
@@ -224,7 +224,7 @@ def wait_for_greenlets(db: sqlite3.Connection, at_least_until: float = 0) -> Non
     def is_in_the_way(holder: _Holder) -> bool:
         return holder.thread == thread and holder.owner[1] != me and time.monotonic() < min(holder.until, deadline)
 
-    while not all(map(is_helping, _holders_beside(db, is_in_the_way))):
+    while _holders_beside(db, is_in_the_way):
         time.sleep(0.002)
 
 

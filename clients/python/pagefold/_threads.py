@@ -23,7 +23,6 @@ class Helpers:
         self.have_saved = self.is_over = False
         #: By this number the attempt's lock gives way to their writes.
         self.offer = 0
-        self.connection: object = None
         self.database: str | None = None
 
     def have_saved_nothing(self) -> bool:
@@ -42,11 +41,6 @@ _joined: ContextVar[tuple[Helpers, ...]] = ContextVar("pagefold_helpers", defaul
 def offered_databases() -> list[str | None]:
     """Those whose lock is held by a function that the running code works for."""
     return [it.database for it in _joined.get() if it.offer and not it.is_over]
-
-
-def is_helping(connection: object) -> bool:
-    """Whether the running code works for the function whose transaction is there."""
-    return any(it.connection is connection and not it.is_over for it in _joined.get())
 
 
 def note_saved() -> None:
