@@ -126,6 +126,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Old data, the packages and the manual, tried as a user would](old-data-and-packages.md)
 - [What was kept of the work after 5645dc8](unlanded-work.md)
 - [Fixing the bugs of 5645dc8: what was checked](correctness-round.md)
+- [A transaction's function runs once, unless it is declared repeatable](functions-run-once.md)
 
 ## Bugs
 
@@ -565,3 +566,71 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [An erasure succeeded and left the row](bugs/purge-succeeds-without-proof.md)
 - [A retirement wrote into bare mount points, and cells needed each other](bugs/retirement-passes-over-marks.md)
 - [Pragmas answered from a page 1 that no version has](bugs/schema-version-meets-skew.md)
+- [Any page with status 200 was an empty listing](bugs/any-page-is-an-empty-listing.md)
+- [`blame` named an unrelated commit as a delete](bugs/blame-invents-delete-before-new-key.md)
+- [A fork's token learnt which pages hidden versions had changed](bugs/cache-claim-shows-hidden-changes.md)
+- [`recover` took anybody's answer for the old cluster's](bugs/call-takes-any-answer.md)
+- [The caller's clock decided what `-5m` and `+90d` meant](bugs/callers-clock-decides-now.md)
+- [A conflict or a lost lock gave an error that no application retries](bugs/conflict-is-called-interrupted.md)
+- [A fork or a copy kept deleted rows' integer keys](bugs/copy-keeps-deleted-integer-keys.md)
+- [Two more kinds of copy deleted their original's packs](bugs/copy-of-old-lone-server-deletes-packs.md)
+- [Under `@login_required`, a `@concurrent` view had its user from before the transaction](bugs/decorated-view-has-stale-user.md)
+- [A source with no database could not be recovered](bugs/empty-source-is-not-recovered.md)
+- [A backup's encryption settings stopped the supervisors' Ceph](bugs/encryption-variable-stops-own-ceph.md)
+- [An erasure missed a lost database that a recovery had only fenced](bugs/erasure-misses-fenced-copy.md)
+- [`export` followed another's link, and lost an access control list](bugs/export-borrows-rights.md)
+- [What a test of the functions that run once, and of the drivers' guards, found](bugs/faults-of-locked-functions.md)
+- [Commits that were folded could stay out of every checkpoint](bugs/fold-parted-from-checkpoint.md)
+- [A large transaction lost to another table's sequence after a fold](bugs/folded-sequence-is-a-conflict.md)
+- [A follower's erasure was said to be refused after the source's](bugs/follower-erasure-says-deleted-already.md)
+- [A follower's repair lost a dropped database](bugs/follower-repair-loses-dropped-database.md)
+- [A follower's fork kept a purged row of its parent](bugs/followers-fork-keeps-purged-row.md)
+- [`transaction(fn)` returned with half of a later transaction saved](bugs/half-a-later-transaction.md)
+- [The link that bars a new file failed `chmod *`](bugs/journal-link-breaks-chores.md)
+- [A `recover` that was killed took its report of a loss with it](bugs/killed-recover-hides-loss.md)
+- [Without our package, Knex confirmed a commit that had lost a conflict](bugs/knex-alone-confirms-lost-commit.md)
+- [`migrate` of one tenant skipped a deleted step](bugs/lone-tenant-skips-deleted-step.md)
+- [Loops and jobs were left half done with no conflict](bugs/loops-are-busy-for-no-conflict.md)
+- [The metrics port showed tenants' names to anyone](bugs/metrics-show-names.md)
+- [A disk with both stores was refused at a new path](bugs/moved-disk-of-both-stores-is-refused.md)
+- [Programs of 23cab19 met checkpoints that they could not read](bugs/old-commands-harm-newer-checkpoints.md)
+- [An extension of 5645dc8 could corrupt a database through upgraded servers](bugs/old-extension-corrupts-through-new-servers.md)
+- [An old fork showed its parent's misdated commits](bugs/old-fork-shows-misdated-commits.md)
+- [Two URLs of one etcd member counted as two replicas](bugs/one-member-counts-twice.md)
+- [One tenant's record decided the order of others' steps](bugs/one-record-reorders-steps.md)
+- [A server followed its only URL into another cluster](bugs/only-url-leads-to-other-cluster.md)
+- [An overruled date hid a drop from the change feed](bugs/overruled-date-hides-drop.md)
+- [A wrong clock was overruled late, inexactly, or by the dead](bugs/overruling-is-late-and-inexact.md)
+- [A panic left a process half alive](bugs/panic-leaves-process-half-alive.md)
+- [A paused backup deleted a pack that another run had counted on](bugs/paused-backup-deletes-needed-pack.md)
+- [A proxy hid that etcd had been put back](bugs/proxy-hides-restart-of-etcd.md)
+- [A purge overlooked the caches of some stopped servers](bugs/purge-forgets-stopped-caches.md)
+- [A purge succeeded while the follower kept the bytes](bugs/purge-misses-follower.md)
+- [A purge took the source for its follower](bugs/purge-takes-source-for-follower.md)
+- [`query` gave partial totals while only some databases had come back](bugs/query-in-partial-recovery.md)
+- [A recovery lost its lock to the end of another, and went on without it](bugs/recovery-goes-on-without-lock.md)
+- [After a loss of etcd, `recover` passed over a cell that was not mounted](bugs/recovery-passes-over-unmounted-cell.md)
+- [`recover --from` brought back live what a later region had dropped](bugs/recovery-revives-dropped-twin.md)
+- [A recovery gave a database its former window for good](bugs/recovery-undoes-shorter-window.md)
+- [`recover` took a firewall's refusal for proof that the old cluster had stopped](bugs/refused-call-is-no-proof.md)
+- [A rehearsal's fork was in another scope](bugs/rehearsal-in-another-scope.md)
+- [`recover --release` failed though nothing was lost](bugs/release-fails-with-nothing-lost.md)
+- [`recover --release` left packs that had moved before a retirement](bugs/release-misses-packs-after-retirement.md)
+- [A repeat saved without what the lost call had taken](bugs/repeat-finds-inputs-used-up.md)
+- [A restart with a date that was ahead refused part of the window](bugs/restart-ahead-refuses-window.md)
+- [Steps of retirements overlapped, and none moved a database](bugs/retirements-overlap-and-move-nothing.md)
+- [`status` succeeded while a server went on taking a revoked token](bugs/revocation-not-taken-up.md)
+- [Servers read Ceph with its admin's key](bugs/servers-read-ceph-as-admin.md)
+- [A standby served an old copy of etcd if the pack store was slow](bugs/standby-outruns-slow-pack-store.md)
+- [Statements went unheard after a new trace callback](bugs/statements-go-unheard.md)
+- [A step of the date gave a wrong state](bugs/step-of-date-gives-wrong-state.md)
+- [A step read a file that it had detached](bugs/step-reads-detached-file.md)
+- [One request's TypeORM rollback undid half of another's transaction](bugs/typeorm-rollback-ends-anothers.md)
+- [`migrate` missed nine undo headings, and one tie of numbers](bugs/undo-half-under-more-headings.md)
+- [After a recovery, `undrop` went by wrong dates of drops](bugs/undrop-goes-by-dates.md)
+- [A look after an unknown outcome could still be wrong](bugs/unknown-commit-is-not-final.md)
+- [A copy that was never named stopped `follow` and `promote` for good](bugs/unnamed-copy-stops-follow.md)
+- [An upgrade forgot that a group had been founded anew](bugs/upgrade-forgets-refounding.md)
+- [An upgraded region became a second writer after a recovery](bugs/upgraded-region-forgets-ties.md)
+- [Late disks were erased once the new group had a database](bugs/used-group-erases-late-disks.md)
+- [In PHP and Node, a write was saved between a failure and its `ROLLBACK`](bugs/write-before-late-rollback.md)

@@ -57,3 +57,29 @@ Release builds of 5645dc8 and 8fbd8e9a took turns on an idle machine of 32 cores
 | its writes' p99, in ms | 16.5, 17.2, 16.1 | 17.7, 15.5, 15.9 |
 
 The medians of `hot` are 10% and 5% lower, though the ranges overlap. The extra round trip is presumably that of `BEGIN IMMEDIATE`. No fix was measured by itself.
+
+## The second set of fixes, after 7ca8bfcc
+
+Three independent tests of 7ca8bfcc found 35 bugs: 18 in the tenant tools and SQL, 14 in cells and erasure, and three false errors in recorded runs. Those runs had 228,543 commits and
+1,077 faults, with TLS, tokens, local files, the ORMs and Node, and showed no new loss or wrong answer. They had no wrong clocks, full disks or copied stores.
+
+Four more tried the fixes, for 13 to 40 minutes each, and made 42 finds. About half came from the fixes, most of them from [running functions once](functions-run-once.md). Each find has a script, as fixed or as open.
+Nobody tried f2cdfd81's hiding of page numbers, Ceph's read-only key, 301c8964, `export`'s access lists, or the last change to `migrate`.
+
+An independent reader checked the changed tests. The fault check and `inputs.py` allowed more, and were tightened. Two scripts of deadlocks got longer bounds afterwards, and have had no such reading.
+The reader named two promises as weaker: a repeatable function no longer gets its inputs back, and more times are refused after a step of the date. Both are known issues.
+
+| run | outcome |
+| --- | --- |
+| all tests on 0fbb9323, beside builds | Stopped after 191. Thirteen of `failed_requests` had failed, since their proxy did not know the new commit message. |
+| all but the heaviest, on a2dc6015 | Eight of 2,230 failed, for a first cure of `undrop`, which was replaced. One of them also showed a bug of `follow`. |
+| all, on bbd2b1fd | 2,452 passed, and so did the 108 scripts of fixed bugs. |
+
+The cost was measured as above. Every answer was right. The host was busy in the second run of cb918649, and in the third of both.
+
+| | 5645dc8 | cb918649 |
+| --- | --- | --- |
+| `hot --processes 1`, commits a second | 466, 450, 317 | 421, 407, 362 |
+| `hot --processes 200` | 9,740, 9,664, 8,092 | 9,212, 4,430, 7,824 |
+| `fleet`, transactions a second | 3,873, 3,937, 3,886 | 3,929, 3,892, 3,889 |
+| its writes' p99, in ms | 15.9, 15.1, 17.4 | 15.7, 26.8, 16.1 |

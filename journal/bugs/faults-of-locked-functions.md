@@ -19,3 +19,6 @@ Still open: `greenlet_takes_functions_lock`, where the write could only stop the
 `typeorm_overlap_loses_confirmed_commit`. There the cure is to have one transaction wait for another, but TypeORM's nested ones look the same, and would wait for ever.
 By the code, a bare write or one of Knex's own transactions can still stop another database's function in the same way, until its busy timeout.
 So can a repeatable function, probably at its commit, as the two `mixed_` scripts show. No cure for that was tried.
+
+**Undone.** Letting a function's greenlet write at once cured `function_waits_for_its_greenlet`. An independent test of that fix showed that it failed other writes
+(`greenlets_job_stalls_after_effects`, `unawaited_greenlet_fails_function`). So it is out, those two pass, and the stall is open.

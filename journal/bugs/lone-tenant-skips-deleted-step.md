@@ -11,3 +11,5 @@
 **Test.** `tests/known-bugs/tenants/lone_tenant_skips_deleted_step.py`, which failed before.
 
 **Cost.** Migrating one tenant reads the record of each that is beside it.
+
+An independent test of this fix showed that a trial in two staging databases stopped one that had gone past that number (`others_step_stops_migrate_for_good`). The pattern's own records now count too.
