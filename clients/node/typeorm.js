@@ -3,6 +3,7 @@
 // It also keeps the count right after a step has failed.
 
 const { afterCommit, busy } = require("./errors");
+const { Line, enclosing, goOnInside } = require("./nesting");
 
 /**
  * @typedef {object} Runner
@@ -41,6 +42,14 @@ const levels = new WeakMap();
  * @type {WeakMap<Runner, number>}
  */
 const undone = new WeakMap();
+/**
+ * The runners that have asked for a transaction, and so mean no other by their rollback.
+ * @type {WeakSet<Runner>}
+ */
+const starters = new WeakSet();
+/** @type {WeakMap<object, Line>} */
+const lines = new WeakMap();
+const LONGEST_WAIT_MS = 10_000;
 const UNDONE = "the transaction began inside another on its connection, and has been rolled back with that";
 
 /** @param {Runner} runner */
@@ -96,9 +105,10 @@ const STEPS = {
     const owed = undone.get(runner);
     if (owed) undone.set(runner, owed - 1);
     if (owed || (losers.delete(runner) && unended.get(db) !== runner)) return undefined;
+    const begun = levelsOf(runner);
+    if (starters.has(runner) && begun.length > 0 && !begun.includes(runner)) return undefined;
     unended.delete(db);
     // TypeORM would undo the innermost level in place of this one, and tell nobody.
-    const begun = levelsOf(runner);
     const inner = begun.slice(begun.lastIndexOf(runner) + 1 || begun.length);
     inner.forEach((it) => undone.set(it, (undone.get(it) ?? 0) + 1));
     for (let left = inner.length; left > 0; left--) await step();
@@ -110,28 +120,62 @@ const STEPS = {
 };
 
 /**
+ * Whether a step would act on no level but its caller's. A commit under another's level would only release that.
+ * @param {string} name
+ * @param {Runner} runner
+ * @param {object[]} owners The runner, and those whose transactions have called it.
+ */
+function isClear(name, runner, owners) {
+  const db = runner.driver.databaseConnection;
+  const begun = (levels.get(db) ?? []).slice(0, runner.transactionDepth);
+  const innermost = begun.at(-1);
+  if (!innermost || !db.inTransaction || unended.has(db) || undone.get(runner)) return true;
+  if (name === "startTransaction") return owners.includes(innermost);
+  return name === "rollbackTransaction" || innermost === runner || !begun.includes(runner);
+}
+
+/**
+ * @param {object} db
+ * @param {() => Promise<boolean>} step
+ */
+function inTurn(db, step) {
+  let letNextGo = () => {};
+  const turn = new Promise((resolve) => (letNextGo = () => resolve(undefined)));
+  const endTurn = () => {
+    if (lastSteps.get(db) === turn) lastSteps.set(db, undefined);
+    letNextGo();
+  };
+  const run = () => {
+    // Only a subscriber makes a step outlast the promises that are ready to run, and that may be waiting for the next step.
+    queueMicrotask(() => process.nextTick(endTurn));
+    return step().finally(endTurn);
+  };
+  const before = lastSteps.get(db);
+  lastSteps.set(db, turn);
+  return before ? before.then(run) : run();
+}
+
+/**
+ * @param {string} name
  * @param {Step} step
  * @param {(typeof STEPS)[string]} around
  * @returns {Step}
  */
-function inTurn(step, around) {
+function wrap(name, step, around) {
   return function (...args) {
     const db = this.driver.databaseConnection;
     if (!lastSteps.has(db)) return step.apply(this, args);
-    let letNextGo = () => {};
-    const turn = new Promise((resolve) => (letNextGo = () => resolve(undefined)));
-    const endTurn = () => {
-      if (lastSteps.get(db) === turn) lastSteps.set(db, undefined);
-      letNextGo();
+    const line = lines.get(db) ?? new Line();
+    lines.set(db, line);
+    const owners = [...(levels.get(db) ?? []).filter((it) => enclosing.getStore()?.includes(it)), this];
+    const mayGo = () => isClear(name, this, owners);
+    const attempt = () => inTurn(db, async () => mayGo() && around(this, () => step.apply(this, args)).then(() => true));
+    const take = async () => {
+      if (!(await attempt().finally(() => line.move()))) await line.wait(mayGo, attempt, LONGEST_WAIT_MS);
     };
-    const run = () => {
-      // Only a subscriber makes a step outlast the promises that are ready to run, and that may be waiting for the next step.
-      queueMicrotask(() => process.nextTick(endTurn));
-      return around(this, () => step.apply(this, args)).finally(endTurn);
-    };
-    const before = lastSteps.get(db);
-    lastSteps.set(db, turn);
-    return before ? before.then(run) : run();
+    if (name !== "startTransaction") return enclosing.run(owners, take);
+    starters.add(this);
+    return goOnInside(owners, take);
   };
 }
 
@@ -179,7 +223,7 @@ function watchTypeORM(db) {
     wrapped.add(runners);
     const drivers = require.cache[file.replace(/QueryRunner\.js$/, "Driver.js")]?.exports.BetterSqlite3Driver?.prototype;
     if (drivers) tellCallersApart(drivers);
-    for (const [name, around] of Object.entries(STEPS)) runners[name] = inTurn(runners[name], around);
+    for (const [name, around] of Object.entries(STEPS)) runners[name] = wrap(name, runners[name], around);
   }
 }
 

@@ -118,7 +118,7 @@ def _as_view(request: HttpRequest, work: Callable[[], _T], is_repeatable: bool) 
     """The user and the session outlive an attempt. So a repeatable view that changes either fails on its first call already."""
     # That loads the user now, as an older object, since doing so may change the session.
     user = _users.stored_user(request)
-    put_back = _users.keep(user) if user is not None and is_repeatable else None
+    put_back = _users.keep(user, set()) if user is not None and is_repeatable else None
 
     def contents() -> str:
         return repr(dict(request.session.items())) if is_repeatable and hasattr(request, "session") else ""

@@ -34,21 +34,29 @@ def _note_saved(instance: Model, update_fields: Collection[str] | None = None, *
         vars(instance._state)[_LOADED] = {name: loaded[name] for name in unsaved if name in loaded}
 
 
+def _unwrapped(instance: Any) -> Model | None:
+    return getattr(instance, "_wrapped", instance) if isinstance(instance, Model) else None
+
+
 def stored_user(request: object) -> Model | None:
-    user = getattr(request, "user", None)
-    return getattr(user, "_wrapped", user) if isinstance(user, Model) and not user._state.adding else None
+    user = _unwrapped(getattr(request, "user", None))
+    return user if user is not None and not user._state.adding else None
 
 
-def keep(user: Model) -> Callable[[], None]:
-    """Returns a function that undoes what a lost call has since done to the user."""
-    state, others = user._state, vars(user).copy()
-    fields = _copy({it.attname: others[it.attname] for it in user._meta.concrete_fields if it.attname in others})
+def keep(instance: Model, seen: set[int]) -> Callable[[], None]:
+    """Returns a function that undoes what a lost call has since done to an object and its loaded relations."""
+    seen.add(id(instance))
+    state, others = instance._state, vars(instance).copy()
+    fields = _copy({it.attname: others[it.attname] for it in instance._meta.concrete_fields if it.attname in others})
     relations, loaded = state.fields_cache.copy(), vars(state).get(_LOADED, {}).copy()
+    of_relations = [keep(it, seen) for it in map(_unwrapped, relations.values()) if it is not None and id(it) not in seen]
 
     def put_back() -> None:
-        vars(user).clear()
-        vars(user).update(others | _copy(fields))
+        vars(instance).clear()
+        vars(instance).update(others | _copy(fields))
         vars(state).update({"fields_cache": relations.copy(), _LOADED: loaded.copy()})
+        for put_relation_back in of_relations:
+            put_relation_back()
 
     return put_back
 
@@ -60,8 +68,9 @@ def refresh(instance: Any, seen: set[int]) -> None:
     loaded = vars(instance._state).get(_LOADED, {})
     fields = [it for it in instance._meta.concrete_fields if it.attname in state]
     rows = type(instance)._base_manager.db_manager(instance._state.db).filter(pk=instance.pk)
-    row = rows.values(*(it.attname for it in fields)).get()
-    for field in fields:
+    row = rows.values(*(it.attname for it in fields)).order_by("pk").first()
+    # A user who has just been deleted stays as loaded, as under `ATOMIC_REQUESTS`.
+    for field in fields if row else ():
         if field.attname not in loaded or loaded[field.attname] != row[field.attname]:
             loaded.pop(field.attname, None)
             setattr(instance, field.attname, row[field.attname])

@@ -165,6 +165,37 @@ test("a TypeORM transaction that was undone with another's stays failed after it
   assert.deepEqual(column("SELECT * FROM log"), [2]);
 });
 
+test("TypeORM's transactions that overlap are each saved or not by themselves, and one inside another goes with that", async () => {
+  const source = await openTypeORM();
+  const byRunner = async (work) => {
+    const runner = source.createQueryRunner();
+    await runner.startTransaction();
+    await work(runner).then(() => runner.commitTransaction(), (error) => runner.rollbackTransaction().then(() => assert.fail(error)));
+  };
+  const book = async (n) => {
+    if (n % 5 > 2) await nextTurn();
+    await (n % 2 ? (work) => source.transaction(work) : byRunner)(async (it) => {
+      await it.query(`INSERT INTO log VALUES (${n})`);
+      await nextTurn();
+      const inner = (fails) => source.transaction(async (it) => (await it.query(`INSERT INTO log VALUES (${n})`), await nextTurn(), assert.ok(!fails)));
+      await Promise.allSettled([inner(true), inner(false)]);
+      assert.ok(n % 3);
+    });
+    assert.equal(column(`SELECT * FROM log`).filter((it) => it === n).length, 2);
+  };
+  const all = [...Array(30).keys()];
+  const told = await Promise.allSettled(all.map(book));
+  assert.deepEqual(all.filter((n) => told[n].status === "fulfilled"), all.filter((n) => n % 3));
+  assert.deepEqual(column("SELECT * FROM log ORDER BY 1"), all.flatMap((n) => (n % 3 ? [n, n] : [])));
+});
+
+test("TypeORM's commit waits for a transaction that its own code has left running", async () => {
+  const source = await openTypeORM();
+  const slow = async (it) => (await nextTurn(), await nextTurn(), await it.query("INSERT INTO log VALUES (2)"), assert.fail("declined"));
+  await source.transaction(async (it) => (await it.query("INSERT INTO log VALUES (1)"), source.transaction(slow).catch(() => {}), nextTurn()));
+  assert.deepEqual(column("SELECT * FROM log"), [1]);
+});
+
 test("a late ROLLBACK fails once a write has been saved, and before TypeORM's none is", async () => {
   tally.expectedLosses = 1;
   const loseAndWrite = (on) => {
