@@ -17,7 +17,7 @@ process, token or URL, or from the same connection with a cursor open.
 
 A limit that counts from the link's first exchange would need no message. But two machines' clocks drift apart by seconds a day, and links last longer.
 
-**Not covered.** A server that refuses the question for good, as for a token that has ended, ends the asking before the limit. As a rule the commit has then been barred, or would be refused too.
+**Not covered.** A refusal of the question ended the asking before the limit, [until a later fix](refused-question-leaves-commit-alive.md).
 Servers and extensions before protocol 6. A server whose monotonic clock stands still, as in a suspended machine. The wait for a commit that the store has yet to settle has no test of its own.
 
 **Test.** `outcomes/look_beside_cursor_misses_commit`, `look_with_other_token_misses_commit` and `held_commit_lands_after_look`. Each fails without the fix.

@@ -6,6 +6,7 @@
 //! An attempt expires, by its owner's stopwatch, before the client stops asking. So once its outcome is called unknown, that
 //! can no longer change, whoever looks.
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use pagefold_format::{CommitId, PageNo, PageSet};
@@ -26,6 +27,9 @@ use crate::{At, BusyHandler, Error, cache};
 
 /// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
 const CUT_OFF_PART_BYTES: u64 = 4 << 20;
+
+/// A refusal of the question may pass too, as when the token is renewed.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(500);
 
 /// What one commit's attempts share.
 struct Attempts {
@@ -320,28 +324,38 @@ impl TransactionContext<'_> {
         let outcome = self.session.await_once(&request, !file.view().is_exact(), busy_handler, &mut deadline);
         self.advice.turn.note_answer();
         match outcome {
-            Outcome::Lost(_) => {
-                self.resolve(file, id, life.saturating_sub(sent.elapsed())).map(Outcome::Answered)
-            }
             Outcome::Answered(Answer::Expired) => {
                 *life = sent.elapsed().max(*life).saturating_mul(2);
                 Ok(outcome)
             }
-            outcome => Ok(outcome),
+            Outcome::Answered(ref answer) if is_verdict(answer) => Ok(outcome),
+            Outcome::Lost(_) | Outcome::Answered(_) | Outcome::Again(Retry::Recount(_)) => {
+                self.resolve(file, id, life.saturating_sub(sent.elapsed())).map(Outcome::Answered)
+            }
+            Outcome::Again(_) | Outcome::Failed(_) => Ok(outcome),
         }
     }
 
-    /// Asks what has become of an attempt. If no server answers, that goes on until its `life` is over.
+    /// Asks what has become of an attempt. Whatever keeps the answer away, that goes on until its `life` is over.
     fn resolve(&mut self, file: &FileState, id: CommitId, life: Duration) -> Result<Answer, Error> {
         let (database, epoch) = (self.session.remote.database(), self.session.epoch);
         let attempt = Sent { database, id, snapshot: file.snapshot().version, epoch };
-        let timeout = self.session.process.network.timeout;
+        let (began, timeout) = (Instant::now(), self.session.process.network.timeout);
         let mut deadline = Deadline::after(life.max(timeout.saturating_mul(2)).saturating_add(timeout));
-        self.session
-            .remote
-            .ask_until(&attempt.question(), &mut deadline)
-            .inspect_err(|_| self.session.process.unsettled.add(attempt))
-            .map_err(|error| Error::Unknown(error.to_string()))
+        // The owner's stopwatch may run a little slower than ours.
+        let expiry = life.saturating_add(timeout / 16);
+        loop {
+            let error = match self.session.remote.ask_until(&attempt.question(), &mut deadline) {
+                Ok(answer) if is_verdict(&answer) => return Ok(answer),
+                Ok(_) => Error::unexpected_answer(),
+                Err(error) => error,
+            };
+            let Some(left) = expiry.checked_sub(began.elapsed()) else {
+                self.session.process.unsettled.add(attempt);
+                return Err(Error::Unknown(error.to_string()));
+            };
+            thread::sleep(left.min(PAUSE_AFTER_REFUSAL));
+        }
     }
 
     /// Brings the cache up to the version just saved, so that the next transaction need not fetch it.
@@ -399,6 +413,11 @@ impl TransactionContext<'_> {
             session.retry_state.lost(purpose, advice.turn.is_large && sparing.is_empty());
         }
     }
+}
+
+/// Whether an answer says what has become of an attempt.
+fn is_verdict(answer: &Answer) -> bool {
+    matches!(answer, Answer::Saved { .. } | Answer::NotSaved(_) | Answer::Lost(_) | Answer::Expired)
 }
 
 fn parts_cut_off(file: &FileState, plan: &Plan) -> u32 {
