@@ -14,7 +14,7 @@ from datetime import datetime
 from typing import Any, ParamSpec, TypeVar, cast, overload
 from urllib.parse import quote, urlencode
 
-from . import _attempt, _locking
+from . import _attempt, _cursors, _locking
 from ._attempt import AlreadySavedError, is_busy, note_effects
 from ._load import EXTENSION, load
 from ._locking import lock_transactions, reading
@@ -70,6 +70,7 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
     It waits up to `timeout` seconds for the lock, and is called once. One that is `repeatable` runs beside other writers, and is
     called again after a busy error. It must change nothing but the database, and use up none of its inputs.
     """
+    leftovers = _cursors.Leftovers(db)
 
     def run(attempt: _attempt.Attempt) -> _T:
         attempt.is_bare = True
@@ -100,6 +101,8 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
             is_unexplained = _attempt.code_of(error) in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_IOERR)
             if is_unexplained and (reason := _locking.ask(db, "PRAGMA pagefold_error")):
                 error.add_note(reason)
+            if _attempt.is_busy(error):
+                leftovers.note_loss()
             raise
         finally:
             if db.in_transaction:

@@ -4,8 +4,7 @@ called read-only.
 
 BEGIN; PRAGMA integrity_check (with an FTS5 table); UPDATE. The UPDATE is busy, as another has the lock. That one rolls back.
 The repeated UPDATE then gives SQLITE_READONLY, with no cursor open, and a repeated CREATE TABLE gives SQLITE_INTERRUPT. New in
-e122a071: in 5645dc8 the check took the lock, and the write succeeded. Promises: D10, B10. Run it with SQLite 3.44 in
-LD_LIBRARY_PATH.
+e122a071: in 5645dc8 the check took the lock, and the write succeeded. Promises: D10, B10.
 
 Cause: `follow_check` (sqlite/src/database/lock.rs) fails the whole transaction if it can't have the lock, where `xLock` fails
 only the statement.
@@ -13,10 +12,14 @@ only the statement.
 Control: a SELECT in place of the check.
 """
 
+import os
 import sqlite3
+import sys
 
-from lib import CONTROL, attempt, connect, failed, need, serve, verdict
+from lib import CONTROL, attempt, clean, connect, failed, need, serve, verdict
 
+if os.environ.get("LD_LIBRARY_PATH") != (library := os.environ["SQLITE_3_44"]):
+    clean(), os.execve(sys.executable, [sys.executable, *sys.argv], dict(os.environ, LD_LIBRARY_PATH=library))
 need(sqlite3.sqlite_version.startswith("3.44"), "it takes SQLite 3.44")
 serve()
 db, other = connect("db", "&writers=one", timeout=0.2), connect("db", timeout=0.2)
