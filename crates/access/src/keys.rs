@@ -232,6 +232,15 @@ impl Keyring {
     }
 }
 
+/// Whether two tokens claim the same access to the same databases. Neither is checked, so this grants nothing.
+pub fn claim_the_same(one: &str, other: &str) -> bool {
+    let rights = |token| {
+        let Grant { databases, access, .. } = jsonwebtoken::dangerous::insecure_decode(token).ok()?.claims;
+        Some((databases, access))
+    };
+    rights(one).is_some_and(|it| Some(it) == rights(other))
+}
+
 /// The line of a keyring that ends one token. It leaves out the signature, of which a holder could make another form.
 pub fn revocation(token: &str) -> String {
     let signed = token.rsplit_once('.').map_or(token, |(signed, _)| signed);

@@ -10,4 +10,6 @@ pub mod tls;
 
 pub use authorities::Authorities;
 pub use grant::{Access, Grant, Quota, Scope};
-pub use keys::{BadKey, BadToken, Keyring, KeyringSummary, PublicKey, SigningKey, revocation};
+pub use keys::{
+    BadKey, BadToken, Keyring, KeyringSummary, PublicKey, SigningKey, claim_the_same, revocation,
+};

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cells::OtherCells;
 use crate::clock::after;
+use crate::handover::HandoverNote;
 use crate::leaps::Leaps;
 use crate::misdating::Misdated;
 use crate::steps::Steps;
@@ -45,6 +46,8 @@ pub(crate) struct Extras {
     pub lock_generation: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lapses: Option<LapseRecord>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub handover: Option<HandoverNote>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backdated: Option<Backdated>,
     /// Oldest first.

@@ -29,6 +29,7 @@ mod extras;
 mod fold;
 mod follower;
 mod fork;
+mod handover;
 mod history;
 mod hold;
 mod images;

@@ -6,6 +6,7 @@
 
 mod acquisition;
 mod commit;
+mod handover;
 mod protection;
 mod scheduling;
 
@@ -21,6 +22,7 @@ pub use pagefold_protocol::transaction::Position;
 use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeReport, Want, WriterHints};
 
 pub use self::acquisition::Acquisition;
+pub use self::handover::Handover;
 use self::scheduling::tuning::exclusive::FEW_READS;
 use self::scheduling::{Class, Interference, Prospect, Scheduler};
 pub use self::scheduling::{DatabaseLock, Gauges};
@@ -189,6 +191,7 @@ impl<T, C> Sequencer<T, C> {
         now: Instant,
     ) {
         self.withdraw(id, now);
+        self.follow_to_link(id, now);
         match &request {
             // Either is the start of something new, which must not rest on what was reserved for the old.
             Request::Begin(_) | Request::Lock(_) | Request::LockFor(_) => {
@@ -332,6 +335,8 @@ impl<T, C> Sequencer<T, C> {
     pub fn restore_lock(&mut self, id: WriterId, past: &impl Past, now: Instant) -> Result<(), Rejection> {
         // The last owner had none beside it, so a predicate lock that has been claimed was one that had lapsed.
         self.scheduler.reserved_writers().into_iter().for_each(|other| self.end(other, None, now));
+        // Nor may it wait for anybody. A large transaction locks its trees anew.
+        Vec::from_iter(self.scheduler.large_writers()).into_iter().for_each(|other| self.release(other, now));
         self.validator.lock(id, None, past, now)?;
         self.scheduler.queue_for_lock(id, now);
         self.scheduler.enter(id, now);
@@ -380,6 +385,7 @@ impl<T, C> Sequencer<T, C> {
     /// Counts nobody's silence so far, for an owner that its clients may have left for a while.
     pub fn excuse_holders(&mut self, now: Instant) {
         self.validator.reservations.excuse_all(now);
+        self.scheduler.excuse_large_writers(|_| true, now);
     }
 
     /// The holders of the predicate locks that have timed out since the last call, and the ids that they counted on.
@@ -448,8 +454,11 @@ impl<T, C> Sequencer<T, C> {
 
     /// Part of a long request has come over a link. Its holders' renewals may be behind that.
     pub fn renew_link(&mut self, link: u64, now: Instant) {
-        let holders: Vec<_> = self.validator.reservations.holders().filter(|id| id.link == link).collect();
-        holders.into_iter().for_each(|id| self.validator.reservations.renew(id, now));
+        let reservations = &mut self.validator.reservations;
+        let is_on_link = |id: &WriterId| id.link == link && !reservations.has_lost_link(*id);
+        let holders: Vec<_> = reservations.holders().filter(is_on_link).collect();
+        holders.into_iter().for_each(|id| reservations.renew(id, now));
+        self.scheduler.excuse_large_writers(|id| id.link == link, now);
     }
 
     /// A writer's process is alive, though it may not be at work.
@@ -508,6 +517,7 @@ impl<T, C> Sequencer<T, C> {
     /// A writer has finished without a commit, and perhaps blames a tree for that.
     pub fn end(&mut self, id: WriterId, blamed: Option<PageNo>, now: Instant) {
         self.withdraw(id, now);
+        self.follow_to_link(id, now);
         if let Some(tree) = blamed {
             self.scheduler.blame(tree);
             // Some losses are found by the client.
@@ -524,23 +534,14 @@ impl<T, C> Sequencer<T, C> {
         self.reject(id, reason.into(), now);
     }
 
-    /// A client may no longer use its link.
+    /// A link has ended, or its token has. Its client may be alive and have a new one, so it has a short time to come back for
+    /// its reservations and its trees.
     pub fn disconnect(&mut self, link: u64, now: Instant) {
         for id in self.scheduler.writers_of(link) {
-            // Its application has been given a row, and it may come back with a new token.
-            match self.validator.reservations.has_predicate_lock(id) {
-                true => self.validator.reservations.await_reconnection(id, now),
-                false => self.end(id, None, now),
-            }
-        }
-    }
-
-    /// A link has ended, in good order or not. Its client may be alive, so it has a short time to come back for its reservations.
-    pub fn note_broken_link(&mut self, link: u64, now: Instant) {
-        for id in self.scheduler.writers_of(link) {
-            match self.has_reservation(id) {
-                true => self.validator.reservations.await_reconnection(id, now),
-                false => self.end(id, None, now),
+            if self.has_reservation(id) {
+                self.validator.reservations.await_reconnection(id, now);
+            } else if self.waiting.contains_key(&id) || !self.scheduler.awaits_reconnection(id, now) {
+                self.end(id, None, now);
             }
         }
     }

@@ -27,6 +27,7 @@ impl<T, C> Sequencer<T, C> {
         last: u32,
         now: Instant,
     ) -> PageSet {
+        self.follow_to_link(id, now);
         self.release_set_aside(Some(id));
         let (count, own_end) = (wanted.count, wanted.own.max().unwrap_or(0));
         let most_left = (MOST_LEFT_BYTES / then.page_size.bytes()) as u32;
@@ -64,6 +65,21 @@ impl<T, C> Sequencer<T, C> {
 
     fn update_set_aside(&mut self) {
         self.validator.set_aside(self.set_aside.iter().fold(PageSet::new(), |all, (_, pages)| all | pages));
+    }
+
+    /// A writer's heartbeat says that it still wants its trees, or the database if it is alone.
+    pub fn claim_protection(&mut self, id: WriterId, now: Instant) {
+        self.follow_to_link(id, now);
+        self.scheduler.note_claim(id, now);
+    }
+
+    /// Gives a writer those that it has over an older link, or had from the last owner. It would otherwise wait for itself.
+    pub(crate) fn follow_to_link(&mut self, id: WriterId, now: Instant) {
+        if let Some(old) = self.scheduler.earlier_self(id) {
+            self.scheduler.transfer_protection(old, id, now);
+            self.withdraw(old, now);
+            self.release(old, now);
+        }
     }
 
     /// Takes a request for protection.

@@ -15,7 +15,7 @@
 //! 7. Each range of keys that it read holds the same rows in the newest version, as far as it has looked at them.
 //! 8. In each table where it let SQLite pick a rowid, the highest id so far is the one that it took it to be. With ordered
 //!    ids, it is no higher than that.
-//! 9. Or, with loose ids, its rowid allocation was issued here, and nobody has used it or any id on it.
+//! 9. Or, with loose ids, its rowid allocation was issued here or handed over, and nobody has used it or any id on it.
 //! 10. If it has changes and no pages, each applies to the newest tree: a key that it adds is not there, and one
 //!     that it replaces, merges into or deletes is. The result is ordinary pages, so nothing beyond here knows of rows.
 //!
@@ -55,6 +55,7 @@ use pagefold_protocol::rows::{Counter, MOST_COUNTERS, MaxRowid, PredicateLock, R
 use pagefold_protocol::transaction::{AbortReason, Footprint, Position};
 
 use self::loose_ids::LooseIds;
+pub use self::loose_ids::OpenAllocations;
 use self::outcome::RowEdits;
 pub use self::outcome::{Effects, MOST_EDITED_BYTES, Rejection, Repairs, Rewrite};
 pub use self::precheck::Precheck;
@@ -63,7 +64,7 @@ pub use self::proposal::Proposal;
 pub use self::range_lock::RangeLock;
 use self::recent::Recent;
 use self::reservations::Scope;
-pub use self::reservations::{LONGEST_GAP, RESERVATION_TIMEOUT, Reservations};
+pub use self::reservations::{LONGEST_GAP, RECONNECT_TIMEOUT, RESERVATION_TIMEOUT, Reservations};
 pub use self::rows::check_ranges;
 use self::space::Space;
 
@@ -175,6 +176,18 @@ impl Validator {
     /// About how much memory the open allocations of loose ids take.
     pub fn loose_id_bytes(&self) -> usize {
         self.loose_ids.bytes()
+    }
+
+    /// The newest of them, for the next owner.
+    pub fn open_allocations(&self) -> Vec<OpenAllocations> {
+        self.loose_ids.newest()
+    }
+
+    /// Opens those that the last owner had open at this very version. This one must not have issued any yet.
+    pub fn inherit_allocations(&mut self, table: &OpenAllocations) {
+        for &(before, last) in &table.runs {
+            self.loose_ids.adopt(&table.counter, table.max_rowid, (before, last));
+        }
     }
 
     /// Closes them all, which costs an attempt to each holder that has no predicate lock.
@@ -322,7 +335,8 @@ impl Validator {
     ) -> Result<(), Rejection> {
         for max_rowid in wanted.rows.max_rowids.iter().take(MOST_COUNTERS) {
             if let MaxRowid::Loose(counter, allocation) = max_rowid {
-                self.loose_ids.adopt(counter, self.max_rowid(counter, past)?, allocation);
+                let run = (allocation.max_rowid, allocation.last_id());
+                self.loose_ids.adopt(counter, self.max_rowid(counter, past)?, run);
             }
         }
         self.predicate_lock(writer, wanted, past, now)

@@ -1,6 +1,7 @@
 //! Rule 9: no loose id is given to two rows.
 //!
-//! A loose allocation is good if it was issued here and is still *open*. It closes when it commits, and when a writer
+//! A loose allocation is good if it was issued here, or handed over by the last owner, and is still *open*.
+//! It closes when it commits, and when a writer
 //! without it uses one of its ids. Looking for that writer's row would not do, since the row may have been deleted again.
 //!
 //! A writer of pages has no allocation, and takes the id after the highest. That is the very id that the next holder
@@ -17,6 +18,7 @@ use foldhash::HashMap;
 use pagefold_format::PageNo;
 use pagefold_format::tree::{Action, Change};
 use pagefold_protocol::rows::{Counter, RowidAllocation};
+use serde::{Deserialize, Serialize};
 
 /// A client chooses all of these.
 const MOST_TABLES: usize = 4096;
@@ -31,6 +33,10 @@ const MARGIN_GROWTH: u32 = 4;
 const WIDEST_MARGIN: u32 = 1024;
 const MARGIN_HALF_LIFE: u32 = 64;
 
+/// So many are handed over, of so many tables. Most of any older ones have been abandoned.
+const MOST_HANDED_OVER: usize = 2048;
+const MOST_TABLES_HANDED_OVER: usize = 128;
+
 /// A table with its name and the first node of its map, and a further entry there.
 const TABLE_BYTES: usize = 1024;
 const OPEN_BYTES: usize = 64;
@@ -43,6 +49,17 @@ const OPEN_BYTES: usize = 64;
 pub struct LooseIds {
     tables: HashMap<PageNo, Vec<Table>>,
     issued: u64,
+}
+
+/// Some open allocations of one table.
+#[derive(Serialize, Deserialize)]
+pub struct OpenAllocations {
+    /// The table.
+    pub counter: Counter,
+    /// Its maximum rowid when that was last looked at.
+    pub max_rowid: i64,
+    /// For each, the id before its first, and its last.
+    pub runs: Vec<(i64, i64)>,
 }
 
 struct Table {
@@ -88,15 +105,29 @@ impl LooseIds {
         Some((max_rowid, count))
     }
 
-    /// Opens an allocation that the last owner has issued, unless it shares an id with one that is open.
-    pub fn adopt(&mut self, counter: &Counter, max_rowid: i64, allocation: &RowidAllocation) {
+    /// The newest open allocations.
+    pub fn newest(&self) -> Vec<OpenAllocations> {
+        let tables = || self.tables.values().flatten();
+        let mut serials: Vec<_> = tables().flat_map(|it| it.open.values()).map(|it| it.serial).collect();
+        serials.sort_unstable();
+        let oldest = serials.get(serials.len().saturating_sub(MOST_HANDED_OVER)).copied().unwrap_or(0);
+        let of_table = |Table { counter, max_rowid, open, .. }: &Table| {
+            let runs =
+                open.iter().filter(|(_, it)| it.serial >= oldest).map(|(last, it)| (it.max_rowid, *last));
+            OpenAllocations { counter: counter.clone(), max_rowid: *max_rowid, runs: runs.collect() }
+        };
+        tables().map(of_table).filter(|it| !it.runs.is_empty()).take(MOST_TABLES_HANDED_OVER).collect()
+    }
+
+    /// Opens an allocation that an earlier owner has issued, unless it shares an id with one that is open.
+    pub fn adopt(&mut self, counter: &Counter, max_rowid: i64, (before, last): (i64, i64)) {
         self.track(counter, max_rowid);
-        let (serial, last) = (self.issued, allocation.last_id());
-        let Some(table) = self.table_mut(counter).filter(|_| allocation.max_rowid < last) else { return };
-        let next = table.open.range(allocation.max_rowid + 1..).next();
+        let serial = self.issued;
+        let Some(table) = self.table_mut(counter).filter(|_| before < last) else { return };
+        let next = table.open.range(before + 1..).next();
         if next.is_none_or(|(_, open)| open.max_rowid >= last) {
             table.last = table.last.max(last);
-            table.open.insert(last, Open { max_rowid: allocation.max_rowid, serial, margin: 0 });
+            table.open.insert(last, Open { max_rowid: before, serial, margin: 0 });
             self.issued += 1;
         }
     }

@@ -23,7 +23,7 @@ use super::{PredicateSet, Rejection, WriterId};
 /// Timeouts are looked at every second. After a longer gap than this, it is the owner that has not been listening.
 pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
 /// How long a holder has to connect again. The others wait as long for one that has died.
-const RECONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+pub const RECONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Each commit is compared with all predicate locks that are out. These limit that work.
 const MOST_AT_ONCE: usize = 512;

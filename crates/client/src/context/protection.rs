@@ -18,7 +18,7 @@ use crate::{Error, Purpose};
 
 /// A change of the schema that has begun alone lets the others in again after this long.
 const MOMENT_ALONE: Duration = Duration::from_millis(50);
-/// It asks again this often, since its trees go with a lapse, a reset connection or a change of owner.
+/// It asks again this often, since its trees go with a lapse or a failover.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// How long it waits for others where SQLite's busy handler can't be asked. It then goes on without having waited.
 const UNASKED_WAIT: Duration = Duration::from_millis(500);
@@ -54,6 +54,7 @@ impl TransactionContext<'_> {
 
     /// Asks for protection if that is due, after a writer has dealt with one more page.
     pub(super) fn keep_protected(&mut self, file: &mut Movable<'_>) {
+        self.keep_through_pauses(file);
         let Self { session, advice, .. } = self;
         let turn = &mut advice.turn;
         if let Some(asked) = turn.protection.asked {
@@ -127,6 +128,15 @@ impl TransactionContext<'_> {
             None => self.ask_for_database(file),
         }) {
             file.fail(error);
+        }
+        self.keep_through_pauses(file);
+    }
+
+    /// Has the heartbeat keep what it has asked for. One that has yet to write may only be a reader that is left open.
+    fn keep_through_pauses(&mut self, file: &FileState) {
+        let Turn { protection, is_large, .. } = &self.advice.turn;
+        if (protection.asked.is_some() || protection.is_whole && *is_large) && file.is_writing() {
+            self.session.remote.keep_protection();
         }
     }
 

@@ -1,6 +1,6 @@
 //! One request on its way.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
@@ -19,6 +19,8 @@ pub struct Call {
     pub sent: Instant,
     /// Whether its thread has asked another server about this one, and waits for the verdict.
     pub is_inquiring: bool,
+    /// Shows the heartbeat, for as long as the call lasts, which link its connection is on.
+    pub shown_link: Option<Arc<Weak<Link>>>,
     id: u32,
     database: Option<DatabaseId>,
 }
@@ -43,7 +45,7 @@ impl Call {
         is_replaced: &dyn Fn() -> bool,
     ) -> Result<Self, Error> {
         let (id, sent) = (link.expect(), Instant::now());
-        let mut call = Self { link, length: 0, sent, is_inquiring: false, id, database };
+        let mut call = Self { link, length: 0, sent, is_inquiring: false, shown_link: None, id, database };
         call.length = call
             .link
             .send_unless(id, request, is_replaced)

@@ -17,6 +17,12 @@ pub struct Credentials {
     file: Option<TokenFile>,
 }
 
+#[derive(PartialEq, Eq)]
+pub(super) enum NewToken {
+    SameRights,
+    OtherRights,
+}
+
 struct TokenFile {
     path: PathBuf,
     opened: Instant,
@@ -52,14 +58,15 @@ impl Credentials {
         })
     }
 
-    /// Reads the file again, and says whether the token has changed. One that is missing or empty is being replaced.
-    pub(super) fn refresh(&self) -> bool {
-        let Some(file) = &self.file else { return false };
+    /// Reads the file again, and says how the token has changed, if it has. One that is missing or empty is being replaced.
+    pub(super) fn refresh(&self) -> Option<NewToken> {
+        let file = self.file.as_ref()?;
         let (token, edition) = &mut *lock(&self.token);
         let is_new = |new: &Token| token.as_ref().is_none_or(|old| old.0 != new.0);
-        let Some(new) = read_token(&file.path).ok().filter(is_new) else { return false };
+        let new = read_token(&file.path).ok().filter(is_new)?;
+        let is_renewal = token.as_ref().is_some_and(|old| pagefold_access::claim_the_same(&old.0, &new.0));
         (*token, *edition) = (Some(new), *edition + 1);
-        true
+        Some(if is_renewal { NewToken::SameRights } else { NewToken::OtherRights })
     }
 }
 

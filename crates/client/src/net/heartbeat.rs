@@ -54,12 +54,27 @@ struct Beating {
     /// When it falls silent, if it is to.
     until: Option<Instant>,
     kept_lock: Option<KeptLock>,
+    /// In its place, the claim to the trees of a large transaction.
+    protection: Option<KeptLock>,
+    /// The link of the connection's own request, while that is under way.
+    call: Weak<Weak<Link>>,
     /// Whether the application would hear if the commit under that lock failed.
     is_insisted_on: bool,
     confidence: Confidence,
     offer: Option<Offer>,
     /// The thread that is reclaiming that. It waits for an answer, and so notices when the owner fails.
     reclaiming: Option<JoinHandle<()>>,
+}
+
+impl Beating {
+    /// The link of such a request, if a new token has replaced it. To claim anything over the new one would end that request.
+    fn retired_link(&self) -> Option<Arc<Link>> {
+        Weak::upgrade(&*self.call.upgrade()?).filter(|link| link.is_retired())
+    }
+
+    fn claim(&self) -> Option<&KeptLock> {
+        self.kept_lock.as_ref().or(self.protection.as_ref())
+    }
 }
 
 /// A reservation that is to outlast its link and its owner.
@@ -89,6 +104,8 @@ impl Heartbeat {
                 is_due: beat == Beat::Renewal,
                 until: None,
                 kept_lock: None,
+                protection: None,
+                call: Weak::new(),
                 is_insisted_on: false,
                 confidence: Confidence::new(Instant::now()),
                 offer: None,
@@ -104,6 +121,19 @@ impl Heartbeat {
             beating.kept_lock = Some(kept_lock);
             beating.confidence.note_grant(Instant::now());
         }
+    }
+
+    /// The same for one that has no reservation, but trees.
+    pub fn claim_protection(&self, handle: Handle, network: Weak<Network>) {
+        let claim = KeptLock { network, claim: HeldLock::Nothing, description: None };
+        lock(&self.0).connections.entry(handle).and_modify(|it| it.protection = Some(claim));
+    }
+
+    /// A connection has a request on a link for as long as the result is kept.
+    pub fn note_call(&self, handle: Handle, link: &Arc<Link>) -> Arc<Weak<Link>> {
+        let call = Arc::new(Arc::downgrade(link));
+        lock(&self.0).connections.entry(handle).and_modify(|it| it.call = Arc::downgrade(&call));
+        call
     }
 
     /// Whether a connection would reclaim a lock from a database's new owner.
@@ -182,15 +212,20 @@ impl Heartbeat {
                 state.connections.iter_mut().filter(|(_, it)| it.until.is_none_or(|until| now < until))
             {
                 it.confidence.note_beat(now);
-                self.start_reclaiming(*handle, it);
+                let retired = it.retired_link();
+                if retired.is_none() {
+                    self.start_reclaiming(*handle, it);
+                }
                 if std::mem::replace(&mut it.is_due, true) {
-                    connections.push((*handle, it.route.clone(), it.beat));
+                    connections.push((*handle, retired, it.route.clone(), it.beat));
                 }
             }
             drop(state);
             let mut due: Vec<Message> = connections
                 .into_iter()
-                .filter_map(|(handle, route, beat)| Some((route.current()?, route.id, handle, beat)))
+                .filter_map(|(handle, retired, route, beat)| {
+                    Some((retired.or_else(|| route.current())?, route.id, handle, beat))
+                })
                 .collect();
             due.sort_unstable_by(|one, other| one.0.address.cmp(&other.0.address));
             // A write to a server that does not read can block for seconds, and must cost no reservation at another.
@@ -208,7 +243,7 @@ impl Heartbeat {
     }
 
     fn start_reclaiming(&self, handle: Handle, beating: &mut Beating) {
-        if let Some(kept_lock) = &beating.kept_lock
+        if let Some(kept_lock) = beating.claim()
             && beating.reclaiming.as_ref().is_none_or(JoinHandle::is_finished)
         {
             let (this, route, kept_lock) = (self.clone(), beating.route.clone(), kept_lock.clone());
@@ -271,7 +306,7 @@ impl Heartbeat {
     ) -> Option<T> {
         let mut state = lock(&self.0);
         let beating = state.connections.get_mut(&handle)?;
-        beating.kept_lock.as_ref().is_some_and(|it| it.is(kept_lock)).then(|| work(&mut beating.confidence))
+        beating.claim().is_some_and(|it| it.is(kept_lock)).then(|| work(&mut beating.confidence))
     }
 }
 

@@ -85,6 +85,11 @@ impl Link {
         self.broken.load(Ordering::Relaxed)
     }
 
+    /// Whether it takes no new requests, but still carries those that are under way.
+    pub fn is_retired(&self) -> bool {
+        self.is_broken() && lock(&self.state).failure.is_none()
+    }
+
     /// Who answers, unless it is too old to say.
     pub fn server(&self) -> Option<ServerId> {
         self.identity.as_ref().map(|identity| identity.server)

@@ -13,6 +13,7 @@ use pagefold_protocol::{Answer, Change, Handle, Name, Refusal, Request, Response
 
 use super::acquaintance::{Acquaintance, Admission};
 use super::contact::Contact;
+use super::credentials::NewToken;
 use super::crowd::Crowd;
 use super::failure::{Failure, Fault};
 use super::heartbeat::Heartbeat;
@@ -266,12 +267,13 @@ impl Network {
 
     /// A link shows one token, so a new one takes new links. Open transactions carry on over them, as after any reset.
     fn read_token_file(&self) {
-        if self.credentials.refresh() {
+        if let Some(token) = self.credentials.refresh() {
             let (edition, links) = (self.credentials.token().1, lock(&self.pool).links());
             links.iter().for_each(|link| _ = link.retire_if_older(edition));
             lock(&self.pool).tidy();
-            // The new token may allow more or less.
-            self.names.forget_all();
+            if token == NewToken::OtherRights {
+                self.names.forget_all();
+            }
         }
     }
 

@@ -17,7 +17,7 @@ use super::writer::Wait;
 use super::{Scheduler, WriterId};
 
 pub const BESIDE_OTHERS: [Lock; 1] = [Lock::Database(Mode::Intention)];
-const ALONE: [Lock; 1] = [Lock::Database(Mode::Exclusive)];
+pub const ALONE: [Lock; 1] = [Lock::Database(Mode::Exclusive)];
 
 /// What a writer waits in the entry queue for.
 #[derive(Clone, Copy, PartialEq, Eq)]

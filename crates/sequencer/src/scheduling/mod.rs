@@ -14,6 +14,7 @@ mod exclusive_budget;
 mod frequency;
 mod ids;
 mod intake;
+mod large_writers;
 mod lock_table;
 mod page_locks;
 mod piggybacks;
@@ -59,7 +60,7 @@ use self::trees::Trees;
 use self::tuning::silence::{HEARTBEAT_TIMEOUT, SILENCE_MEMORY, USUAL_SILENCES};
 use self::tuning::{AT_ONCE, CONTENTION_MEMORY, HEAD_START, headroom};
 use self::writer::{Place, State, Wait, Writer};
-use pagefold_validator::WriterId;
+use pagefold_validator::{LONGEST_GAP, WriterId};
 
 /// A client chooses its handles, and some of the work for each writer grows with their number.
 const MOST_WRITERS: usize = 8192;
@@ -124,6 +125,7 @@ pub struct Scheduler {
     /// The last writer whose lease ran out, until it ends or another comes. It holds nothing, but may yet commit.
     lapsed: Option<WriterId>,
     last_commit: Option<Instant>,
+    last_tick: Option<Instant>,
     /// How long a transaction takes until it is durable, apart from its waits for others.
     usual_duration: Duration,
     /// How long one who has to wait for a range lock does.
@@ -324,6 +326,9 @@ impl Scheduler {
             && let Some(sole) = self.sole.filter(|_| !self.is_sole_for_lock)
         {
             self.end(sole, now);
+        }
+        if self.last_tick.replace(now).is_some_and(|last| now > last + LONGEST_GAP) {
+            self.excuse_large_writers(|_| true, now);
         }
         // Where all are slow, as on machines that are short of processors, that is no sign that one has stalled.
         let lease = (self.usual_silence * USUAL_SILENCES).clamp(self.lease, self.lease * USUAL_SILENCES);

@@ -1,6 +1,6 @@
 //! Keeping other commits out of the trees of a transaction that is too large to be done twice, or that changes the schema.
 //!
-//! Such a writer is *protected*. It may ask for more trees as it goes, and has the long lease of one who is alone. Whoever
+//! Such a writer is *protected*. It may ask for more trees as it goes, and keeps them as `large_writers` says. Whoever
 //! would change one of its trees waits, and gives up all that the writers of other trees could be waiting for. Of two
 //! protected writers, the one that came first never waits at its commit for the other.
 //!
@@ -48,6 +48,18 @@ impl Protected {
 
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|holder| bytes_of(&holder.trees)).sum()
+    }
+
+    pub fn writers(&self) -> impl Iterator<Item = WriterId> {
+        self.0.iter().map(|holder| holder.id)
+    }
+
+    pub fn trees_of(&self, id: WriterId) -> Option<&TreeSet> {
+        self.get(id).map(|holder| &holder.trees)
+    }
+
+    pub fn rename(&mut self, old: WriterId, new: WriterId) {
+        self.0.iter_mut().filter(|holder| holder.id == old).for_each(|holder| holder.id = new);
     }
 
     fn get(&self, id: WriterId) -> Option<&Holder> {

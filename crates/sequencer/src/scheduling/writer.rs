@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
+use pagefold_validator::RESERVATION_TIMEOUT;
 
 use super::WriterId;
 use super::concurrency_limit::Class;
@@ -24,6 +25,7 @@ pub struct Writer {
     pub since: Instant,
     pub state: State,
     pub last_heartbeat: Instant,
+    pub presence: Presence,
     pub membership: Option<Membership>,
     /// What it wants of the entry queue, until it has passed that.
     pub entry: Option<Entry>,
@@ -54,6 +56,17 @@ pub struct Writer {
     pub has_pages_set_aside: bool,
     /// The roots of the only trees that it will write under its reservation. It is empty if they are not known.
     pub foretold: Vec<PageNo>,
+}
+
+/// What is known of the process of a writer that has much to lose.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    /// Only its work shows that it is alive.
+    Unknown,
+    /// It has a heartbeat, and would come back over a new link.
+    Beating,
+    /// It has no link, and is waited for until then.
+    Awaited(Instant),
 }
 
 /// A writer's place in the queues of the lock table.
@@ -156,6 +169,7 @@ impl Writer {
             since: now,
             state: State::Running { heard: now },
             last_heartbeat: now,
+            presence: Presence::Unknown,
             membership: None,
             entry: None,
             let_in: None,
@@ -202,7 +216,12 @@ impl Writer {
         if self.is_reserved {
             false
         } else if has_much_to_lose {
-            now > heard + lease.max(WHEN_EXCLUSIVE).max(heard - self.since)
+            let is_idle = now > heard + lease.max(WHEN_EXCLUSIVE).max(heard - self.since);
+            match self.presence {
+                Presence::Unknown => is_idle,
+                Presence::Beating => is_idle && now > heard.max(self.last_heartbeat) + RESERVATION_TIMEOUT,
+                Presence::Awaited(until) => now > until,
+            }
         } else {
             now > heard + lease || now > self.since + lease * MOST_LEASES
         }

@@ -36,7 +36,7 @@ use crate::owner::{Owner, TurnSettings};
 use crate::owner_table::OwnerTable;
 use crate::ownership::{
     Acquired, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests,
-    keep_reading_arrivals, keep_reading_letters, keep_standbys, retire_for_shutdown,
+    keep_reading_arrivals, keep_reading_letters, keep_standbys,
 };
 use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
 use crate::region::Region;
@@ -329,7 +329,7 @@ impl Node {
         let hand_over = async {
             self.handovers.hand_over_active().await;
             let owners = self.owners.serving();
-            retire_for_shutdown(&self.owners.all()).await;
+            self.handovers.retire_for_shutdown().await;
             (owners, join_all(self.groups.all().iter().map(|group| group.leases.surrender())).await)
         };
         let (left, (owners, surrendered)) = tokio::join!(self.heartbeat.leave(), hand_over);

@@ -21,7 +21,7 @@ use crate::caller::{Caller, PeerId};
 use crate::chores::{Kind, LineId};
 use crate::counts::Counting::{self, Given, Uncounted};
 use crate::overload::{AdmissionQueue, Arrival};
-use crate::owner::{Owner, Parting};
+use crate::owner::Owner;
 use crate::owner_table::OwnerEntry;
 use crate::refusal;
 use crate::reply::{Peer, Reply};
@@ -364,29 +364,29 @@ impl ClientSession {
             .refuse(self.authorization.denial().unwrap_or(Refusal::NoRoom));
     }
 
-    /// Ends all that the client has under way, and its locks, since its grant has ended.
+    /// Ends all that the client has under way, since its grant has ended. It has a moment to reclaim its locks with a new one.
     pub fn expel(&mut self) {
-        self.leave_owners(Parting::Expelled);
+        self.leave_owners();
         self.authorization.leave_tenant(&self.node.tenants);
     }
 
     /// Tells the owners that it has gone. A client can have thousands of writers with each, so what takes more than a
     /// moment is left to a task, in its tenant's time.
-    fn leave_owners(&mut self, parting: Parting) {
+    fn leave_owners(&mut self) {
         self.admission_queue.withdraw(|caller| caller.peer == self.id);
         let (peer, throttle, began) = (self.id, self.authorization.tenant.throttle.clone(), Instant::now());
         let mut left =
             std::mem::take(&mut *self.owner_entries.lock()).into_values().filter_map(|it| it.upgrade());
         while began.elapsed() < LEAVING_SLICE {
             let Some(entry) = left.next() else { return };
-            measure(throttle.as_deref(), || entry.owner.disconnected(peer, parting));
+            measure(throttle.as_deref(), || entry.owner.disconnected(peer));
         }
         // There is none if the server is stopping.
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         runtime.spawn(async move {
             for entry in left {
                 give_way(throttle.as_deref()).await;
-                measure(throttle.as_deref(), || entry.owner.disconnected(peer, parting));
+                measure(throttle.as_deref(), || entry.owner.disconnected(peer));
             }
         });
     }
@@ -525,6 +525,6 @@ fn has_holder_on(owner_entries: &Mutex<OwnerEntries>, peer: PeerId) -> bool {
 
 impl Drop for ClientSession {
     fn drop(&mut self) {
-        self.leave_owners(Parting::LinkEnded);
+        self.leave_owners();
     }
 }

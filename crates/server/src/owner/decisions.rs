@@ -110,7 +110,10 @@ impl Decider<'_> {
             Decision::PassedOver => {
                 refuse(Refusal::Later("this process was silent when its turn came".into()))
             }
-            Decision::Suspended => refuse(moving()),
+            Decision::Suspended => {
+                self.state.suspended_requests += 1;
+                refuse(moving())
+            }
             Decision::BehindConverter => {
                 refuse(Refusal::Later("another writer has converted its lock".into()))
             }

@@ -274,7 +274,8 @@ impl Owner {
         self.state.lock().lock_recovery.invited.contains_key(&caller)
     }
 
-    /// Tells a holder whether it has its reservation, after giving it back if that is due.
+    /// Tells a holder whether it has its reservation, after giving it back if that is due. A large transaction that has none
+    /// claims its trees in this way.
     pub(super) fn reclaim_lock(
         self: &Arc<Self>,
         caller: Caller,
@@ -303,7 +304,10 @@ impl Owner {
         if is_held {
             holders.note(caller, holder);
         }
-        if has_returned {
+        if claim == HeldLock::Nothing {
+            sequencer.claim_protection(caller.into(), now());
+            self.proceed(state);
+        } else if has_returned {
             self.proceed(state);
             tracing::info!(database = %self.ownership.listing.name, "a writer has reclaimed its lock");
         }

@@ -11,6 +11,7 @@ mod decisions;
 mod delivery;
 mod dispatch;
 mod holders;
+mod inheritance;
 mod kept;
 mod lapses;
 mod lock_recovery;
@@ -50,6 +51,7 @@ use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
 use self::containment::{StateGuard, StateLock};
 use self::holders::Holders;
+use self::inheritance::Inheritance;
 use self::kept::KeptMemory;
 use self::lapses::Lapses;
 use self::lock_recovery::LockRecovery;
@@ -92,6 +94,7 @@ pub struct Owner {
     reader: Reader,
     older_changes: OlderChanges,
     cache_progress: CacheProgress,
+    inheritance: Inheritance,
     lease: Arc<Lease>,
     log: Log,
     upgrade: Upgrade,
@@ -129,6 +132,8 @@ struct State {
     phase: Phase,
     /// Whether new writers are asked to wait for the next owner.
     is_closing: bool,
+    /// How many requests have been turned away for a [`Suspension`].
+    suspended_requests: u64,
     sequencer: Sequencer<Waiter, Cargo>,
     kept: KeptMemory,
     holders: Holders,
@@ -148,15 +153,6 @@ struct State {
     validation: ValidationReport,
     uploads: HashMap<Caller, stage::Upload>,
     unsaved_uploads: stage::UnsavedUploads,
-}
-
-/// Why a client process is gone.
-#[derive(Clone, Copy)]
-pub enum Parting {
-    /// A death and a proxy that closes a live client's connection look alike, so its reservations wait a short time for it.
-    LinkEnded,
-    /// Its grant has ended, and with that its exclusive locks.
-    Expelled,
 }
 
 /// How all of a server's owners have their writers take turns.
@@ -195,9 +191,11 @@ impl Owner {
             // The last owner's writers arrive all at once. The first would take itself to be alone, and lose.
             sequencer.expect_other_writers(now());
         }
+        let inheritance = Inheritance::take_up(&history, &mut sequencer);
         let state = State {
             phase: Phase::Serving,
             is_closing: false,
+            suspended_requests: 0,
             sequencer,
             kept: KeptMemory::default(),
             holders: Holders::default(),
@@ -230,6 +228,7 @@ impl Owner {
             history,
             older_changes: OlderChanges::default(),
             cache_progress: CacheProgress::default(),
+            inheritance,
             lease,
             log,
             upgrade,
@@ -305,7 +304,7 @@ impl Owner {
     }
 
     /// Forgets a client process whose connection has ended. Its pins run their time, since it may be back.
-    pub fn disconnected(self: &Arc<Self>, peer: PeerId, parting: Parting) {
+    pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
         let mut state = self.state.lock();
         // A client whose grant has ended still listens, and could not ask what became of an abandoned commit.
         let mut unjudged = self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
@@ -313,10 +312,7 @@ impl Owner {
         let refusal = Refusal::Later("the connection is being closed".into());
         unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(refusal.clone()));
         state.uploads.retain(|caller, _| caller.peer != peer);
-        match parting {
-            Parting::Expelled => state.sequencer.disconnect(peer.0, now()),
-            Parting::LinkEnded => state.sequencer.note_broken_link(peer.0, now()),
-        }
+        state.sequencer.disconnect(peer.0, now());
         self.proceed(state);
     }
 
@@ -326,6 +322,7 @@ impl Owner {
         self.settings.refresh(&self.history);
         self.sweep_submissions();
         self.older_changes.tick();
+        self.tick_inheritance();
         let mut state = self.state.lock();
         self.tick_lock_recovery(&mut state);
         state.unsaved_uploads.tick();
@@ -385,9 +382,10 @@ impl Owner {
                 moved = now();
             }
         }
-        let mut leaves_no_holder = false;
+        let (mut leaves_no_holder, mut note) = (false, None);
         if let Ok(mut state) = self.serving() {
             leaves_no_holder = !state.has_reclaimable_lock();
+            note = self.handover_note(&state);
             state.phase = Phase::Draining;
             self.reader.refuse_new_snapshots();
             turn_all_away(&mut state);
@@ -398,6 +396,9 @@ impl Owner {
                 break;
             }
             settled.await;
+        }
+        if let Some((version, note)) = note {
+            _ = self.history.leave_handover_note(version, &note).await;
         }
         self.remove_lock_generation(|state| leaves_no_holder && state.phase == Phase::Draining).await;
     }

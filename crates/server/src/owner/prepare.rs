@@ -124,7 +124,7 @@ impl Owner {
     }
 
     /// A tree in which a commit counts on a validation mode that no longer holds: on rows being validated at all, on its ids
-    /// having gaps, or on a loose allocation from another owner, whose ids this one may have given out again.
+    /// having gaps, or on a loose allocation that was not handed over, whose ids this owner may have given out again.
     pub(super) fn first_lapsed(&self, rows: &Rows) -> Option<PageNo> {
         let Some(validation_mode) = self.validation_mode() else {
             let trees = rows.ranges.iter().map(|it| &it.tree).chain(rows.changes.iter().map(|it| &it.tree));
@@ -136,7 +136,9 @@ impl Owner {
             Ids::Loose => true,
         };
         let is_good = |table, allocation: &RowidAllocation| {
-            may_be_loose(table) && allocation.loose == Some(self.history.epoch())
+            may_be_loose(table)
+                && (allocation.loose == Some(self.history.epoch())
+                    || self.inheritance.includes(table, allocation))
         };
         rows.max_rowids.iter().find_map(|max_rowid| match max_rowid {
             MaxRowid::Loose(counter, allocation) if !is_good(counter.table, allocation) => {

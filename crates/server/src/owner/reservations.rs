@@ -26,18 +26,28 @@ use crate::reply::Reply;
 const POLL: Duration = Duration::from_millis(2);
 
 /// While this lives, an owner grants no reservations. All other writers go on as usual.
-pub struct Suspension<'a>(&'a Owner);
+pub struct Suspension<'a> {
+    owner: &'a Owner,
+    /// The owner's count of suspended requests as it began.
+    earlier_requests: u64,
+}
 
 impl<'a> Suspension<'a> {
     pub fn of(owner: &'a Owner) -> Self {
-        owner.state.lock().sequencer.suspend_reservations();
-        Self(owner)
+        let mut state = owner.state.lock();
+        state.sequencer.suspend_reservations();
+        Self { owner, earlier_requests: state.suspended_requests }
+    }
+
+    /// Whether it has kept a writer out.
+    pub fn is_in_the_way(&self) -> bool {
+        self.owner.state.lock().suspended_requests > self.earlier_requests
     }
 
     /// Waits for the reservations that are out, and says whether all have ended in time.
     pub async fn outlasts_holders(&self, timeout: Duration) -> bool {
         let deadline = now() + timeout;
-        while self.0.state.lock().sequencer.has_reservations() {
+        while self.owner.state.lock().sequencer.has_reservations() {
             if now() >= deadline {
                 return false;
             }
@@ -49,7 +59,7 @@ impl<'a> Suspension<'a> {
 
 impl Drop for Suspension<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().sequencer.resume_reservations();
+        self.owner.state.lock().sequencer.resume_reservations();
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -242,6 +243,11 @@ impl Handovers {
                 owner.ownership().listing.name
             )));
         }
+        self.vacate(owner, state).await
+    }
+
+    /// The same, whoever has a reservation.
+    async fn vacate(&self, owner: &Owner, state: OwnershipState) -> Result<bool, Refusal> {
         let (ownership, mut released) = (owner.ownership(), false);
         let group = self.planner.groups.of(ownership.listing.id).await?;
         // Clients that are turned away come to acquire it again. They wait for this, and then look afresh.
@@ -255,23 +261,37 @@ impl Handovers {
         self.takeovers.share(ownership.listing.id, work).await?;
         Ok(released)
     }
-}
 
-/// Stops the owners of a server that is leaving, and so can't wait for ever for those who have reservations.
-///
-/// Nobody can take a database over until the lease that they share is given up. So all of them go on serving while
-/// any waits for a long transaction, and only then stop granting reservations together.
-pub async fn retire_for_shutdown(owners: &[Arc<Owner>]) {
-    let wait = async |owner: &Arc<Owner>| Suspension::of(owner).outlasts_holders(HOLDERS_TIMEOUT).await;
-    let were_clear = join_all(owners.iter().map(wait)).await;
-    let suspensions: Vec<_> = owners.iter().map(|owner| Suspension::of(owner)).collect();
-    let wait_again = async |((owner, suspension), was_clear): ((&Arc<Owner>, &Suspension<'_>), bool)| {
-        if !suspension.outlasts_holders(if was_clear { HOLDERS_TIMEOUT } else { Duration::ZERO }).await {
-            tracing::warn!(database = %owner.ownership().listing.name, "left while a transaction still had its lock");
-        }
-    };
-    join_all(owners.iter().zip(&suspensions).zip(were_clear).map(wait_again)).await;
-    join_all(owners.iter().map(|owner| retire(owner))).await;
+    /// Stops the owners of a server that is leaving, and so can't wait for ever for those who have reservations.
+    ///
+    /// The lease that they share is given up in one write, and until then nobody can take a database over. So all of them go
+    /// on serving while any waits for a long transaction, and only then stop granting reservations together. If that makes
+    /// the writers of one database wait for those of another, it leaves by itself.
+    pub async fn retire_for_shutdown(&self) {
+        let owners = self.owners.all();
+        let wait = async |owner: &Arc<Owner>| Suspension::of(owner).outlasts_holders(HOLDERS_TIMEOUT).await;
+        let were_clear = join_all(owners.iter().map(wait)).await;
+        let unclear = AtomicUsize::new(owners.len());
+        let wait_again = async |(owner, was_clear): (&Arc<Owner>, bool)| {
+            let suspension = Suspension::of(owner);
+            if !suspension.outlasts_holders(if was_clear { HOLDERS_TIMEOUT } else { Duration::ZERO }).await {
+                tracing::warn!(database = %owner.ownership().listing.name, "left while a transaction still had its lock");
+            }
+            unclear.fetch_sub(1, Relaxed);
+            let mut pause = Duration::from_millis(1);
+            while unclear.load(Relaxed) > 0 {
+                if pause == MOVE_POLL && suspension.is_in_the_way() {
+                    // After a failure it goes with the lease.
+                    _ = self.vacate(owner, OwnershipState::Vacant { successor: None }).await;
+                    break;
+                }
+                sleep(pause).await;
+                pause = MOVE_POLL.min(2 * pause);
+            }
+            retire(owner).await;
+        };
+        join_all(owners.iter().zip(were_clear).map(wait_again)).await;
+    }
 }
 
 /// Lets an owner finish the commits that it has ordered, and stops it.

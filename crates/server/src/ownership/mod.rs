@@ -29,7 +29,7 @@ mod standby;
 
 pub use appointments::{Appointment, keep_standbys};
 pub use arrivals::{Arrival, Placed, keep_reading as keep_reading_arrivals};
-pub use handover::{Handovers, retire_for_shutdown};
+pub use handover::Handovers;
 pub use inbox::keep_reading as keep_reading_letters;
 pub use lease::{Conditions, Lease, LeaseId, Leases, on_lease_thread};
 pub use log_scan::Acquired;

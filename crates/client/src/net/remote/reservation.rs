@@ -9,6 +9,7 @@ use pagefold_protocol::transaction::{self, HeldLock, SURELY_HELD};
 use super::Remote;
 use crate::Error;
 use crate::net::heartbeat::{Beat, KeptLock};
+use crate::net::link::Link;
 use crate::net::offer::Offer;
 
 /// What rests on the connection's reservation.
@@ -18,6 +19,8 @@ pub enum Reservation {
     None,
     /// The same, but the owner is told that the process is alive.
     OnlyHeartbeat,
+    /// The same, and the heartbeat claims what the transaction has locked for being large.
+    Protection,
     /// The heartbeat keeps it.
     KeptAlive,
     /// That, and the application has had rows whose commit is still to be made.
@@ -136,6 +139,21 @@ impl Remote {
         {
             self.reservation = Reservation::OnlyHeartbeat;
         }
+    }
+
+    /// Until the same, keeps what a large transaction has locked, over any link and through a move.
+    pub fn keep_protection(&mut self) {
+        if matches!(self.reservation, Reservation::None | Reservation::OnlyHeartbeat)
+            && self.network.heartbeat.start(self.handle, &self.route, Beat::Alive).is_ok()
+        {
+            self.network.heartbeat.claim_protection(self.handle, Arc::downgrade(&self.network));
+            self.reservation = Reservation::Protection;
+        }
+    }
+
+    /// For a call that is about to be sent. See [`Call::shown_link`](crate::net::call::Call::shown_link).
+    pub(super) fn show_link_to_heartbeat(&self, link: &Arc<Link>) -> Option<Arc<Weak<Link>>> {
+        (self.reservation != Reservation::None).then(|| self.network.heartbeat.note_call(self.handle, link))
     }
 
     /// Tells that the connection has begun or ceased to wait for an answer. An owner needs no sign of life from one that does.

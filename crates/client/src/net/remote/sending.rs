@@ -130,7 +130,9 @@ impl Remote {
                 false
             }
         };
-        let call = Call::send(link.clone(), Some(self.route.id), request, &is_replaced)?;
+        let shown_link = self.show_link_to_heartbeat(&link);
+        let mut call = Call::send(link.clone(), Some(self.route.id), request, &is_replaced)?;
+        call.shown_link = shown_link;
         self.traffic.round_trips += 1;
         self.traffic.bytes_sent += call.length as u64;
         Ok(call)

@@ -49,8 +49,11 @@ fn a_holder_that_falls_silent_or_goes_away_loses_it() {
     assert_eq!(db.outcome(2), Waiting);
     db.pass(2 * STEP);
     assert_eq!([db.outcome(2), db.outcome(3)], [Locked, Waiting]);
+    db.silent.insert(2);
     db.sequencer.disconnect(id(2).link, db.now);
-    db.poll();
+    db.pass(RESERVATION_TIMEOUT / 2);
+    assert_eq!(db.outcome(3), Waiting);
+    db.pass(2 * STEP);
     assert_eq!(db.outcome(3), Locked);
 }
 
@@ -102,7 +105,7 @@ fn a_holder_whose_link_breaks_keeps_the_lock_only_if_it_comes_back_soon() {
     let mut db = locked();
     assert_eq!([db.lock_database(2), db.lock_database(3)], [Waiting; 2]);
     db.silent.extend([1, 2]);
-    db.sequencer.note_broken_link(id(1).link, db.now);
+    db.sequencer.disconnect(id(1).link, db.now);
     db.pass(SECOND);
     // Its commit has overtaken its claim.
     assert_eq!(db.commit_pages(4, 1), Waiting);
@@ -111,7 +114,7 @@ fn a_holder_whose_link_breaks_keeps_the_lock_only_if_it_comes_back_soon() {
     assert_eq!(db.outcome(4), Committed);
     db.flush();
     assert_eq!([db.outcome(2), db.outcome(3)], [Locked, Waiting]);
-    db.sequencer.note_broken_link(id(2).link, db.now);
+    db.sequencer.disconnect(id(2).link, db.now);
     db.pass(2 * SECOND);
     assert_eq!(db.outcome(3), Locked);
 }
