@@ -340,14 +340,71 @@ fn doubtful_files_that_one_database_has_had_are_given_to_the_others_in_its_order
 }
 
 #[test]
-fn one_tenants_own_step_does_not_stop_the_others() {
+fn one_tenants_step_is_skipped_by_the_others_only_if_the_folder_says_so() {
     let fleet = Fleet::serve().with_tenants(3);
     fleet.write("9.1_fix.sql", "UPDATE prices SET price = 8");
     fleet.run("migrate tenants/0 steps");
     fleet.delete("9.1_fix.sql");
     fleet.write("10_cents.sql", CENTS);
+    fleet.run("fork tenants/0 tenants/3");
+    for command in [MIGRATE, "migrate tenants/1 steps"] {
+        fleet.assert_refused(command, "an empty 9.1_fix.sql.skip");
+    }
+    assert_eq!(fleet.prices(), [800, 7, 7, 800]);
+    fleet.write("9.1_fix.sql.skip", "");
     fleet.run(MIGRATE);
-    assert_eq!(fleet.prices(), [800, 700, 700]);
+    assert_eq!(fleet.prices(), [800, 700, 700, 800]);
+}
+
+#[test]
+fn a_step_that_seems_to_undo_itself_runs_only_if_the_folder_says_so() {
+    let fleet = Fleet::serve().with_tenants(1);
+    fleet.write(
+        "10_even.sql",
+        "UPDATE prices SET price = price / 2;\n-- Even\nUPDATE prices SET price = price * 2",
+    );
+    fleet.assert_refused(MIGRATE, "10_even.sql.whole");
+    fleet.write("10_even.sql.whole", "");
+    fleet.run(MIGRATE);
+    assert_eq!(fleet.prices(), [6]);
+}
+
+#[test]
+fn a_record_in_an_earlier_releases_order_is_followed_though_two_of_its_steps_tie() {
+    let fleet = Fleet::serve().with_tenants(1);
+    let names = ["10.1_a.sql", "10_b.sql", "11_c.sql", "11_d.sql"];
+    (0..4).for_each(|at| {
+        fleet.write(&format!("2{at}.sql"), &format!("UPDATE prices SET price = price * 10 + {at}"))
+    });
+    fleet.run(MIGRATE);
+    let (db, steps) = (fleet.open("tenants/0"), fleet.pagefold.path("steps"));
+    for (at, new) in names.iter().enumerate() {
+        fs::rename(steps.join(format!("2{at}.sql")), steps.join(new)).unwrap();
+        db.run(&format!("UPDATE pagefold_migrations SET name = '{new}' WHERE name = '2{at}.sql'"));
+    }
+    for command in [MIGRATE, "create tenants/1", "create tenants/2", "migrate tenants/1 steps"] {
+        fleet.run(command);
+    }
+    fleet.write("12_cents.sql", CENTS);
+    fleet.run(MIGRATE);
+    assert_eq!(fleet.prices(), [7_012_300; 3]);
+}
+
+#[test]
+fn a_name_is_attached_again_unless_its_file_has_unsaved_changes() {
+    let fleet = Fleet::serve().with_tenants(1);
+    let add = |fee| {
+        let file = rusqlite::Connection::open(fleet.pagefold.path(&format!("{fee}.db"))).unwrap();
+        file.run(&format!("CREATE TABLE fees AS SELECT {fee} AS fee"));
+        format!(
+            "ATTACH './{fee}.db' AS old; UPDATE prices SET price = price + (SELECT fee FROM old.fees); DETACH old;"
+        )
+    };
+    fleet.write("10_fees.sql", &([10, 200, 3000].map(add).concat() + "PRAGMA table_info(prices)"));
+    fleet.run(MIGRATE);
+    fleet.write("11_again.sql", "ATTACH './10.db' AS x; DELETE FROM x.fees; DETACH x; ATTACH './10.db' AS x");
+    fleet.assert_refused(MIGRATE, "not yet saved");
+    assert_eq!(fleet.prices(), [3217]);
 }
 
 #[test]

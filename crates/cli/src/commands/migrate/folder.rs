@@ -16,6 +16,17 @@ use crate::output;
 /// The endings of steps that only another tool can run.
 const FOREIGN: &str = "cjs clj cs ddl erb exs go groovy gz j2 java jinja js kt lua mjs php pl py rb rs sh tmpl tpl ts xml yaml yml";
 
+/// A file with a deleted step's name and this ending says that a database may go without that step.
+pub const SKIP: &str = ".skip";
+/// One with this says that all of a step is meant to run, though a part seems to undo the rest.
+const WHOLE: &str = ".whole";
+
+pub fn is_marked(step: &Path, ending: &str) -> bool {
+    let mut path = step.as_os_str().to_owned();
+    path.push(ending);
+    Path::new(&path).exists()
+}
+
 /// One file.
 #[derive(Serialize, Deserialize)]
 pub struct Step {
@@ -25,6 +36,9 @@ pub struct Step {
     /// Why it may not be applied, unless some database has had it already.
     #[serde(skip)]
     pub flaw: Option<String>,
+    /// Why it may not be applied even then.
+    #[serde(skip)]
+    pub undoing: Option<String>,
 }
 
 /// The steps in their order.
@@ -139,7 +153,14 @@ impl Step {
             blake3::hash(sql.trim_start_matches('\u{feff}').replace("\r\n", "\n").trim_end().as_bytes());
         let flaw =
             ensure_sound(name, &sql, all).err().map(|why| format!("cannot use {}: {why}", path.display()));
-        Ok(Self { name: name.into(), hash: hash.to_string(), sql, flaw })
+        let undoing = undoing::undo_mark(&sql).filter(|_| !is_marked(path, WHOLE)).map(|mark| {
+            format!(
+                "cannot use {0}: what follows `{mark}` would be applied too; move it to a file that ends in \
+                 .down.sql, or add an empty {0}{WHOLE} if it is a part of the step",
+                path.display()
+            )
+        });
+        Ok(Self { name: name.into(), hash: hash.to_string(), sql, flaw, undoing })
     }
 }
 
@@ -154,12 +175,6 @@ fn ensure_sound(name: &str, sql: &str, all: &[String]) -> anyhow::Result<()> {
         !undoing::may_be_undo_file(name, all),
         "it is named as if it undid a step that is not there; move it out, or rename it if it is a step"
     );
-    if let Some(mark) = undoing::undo_mark(sql) {
-        bail!(
-            "what follows `{mark}` would be applied too; move it to a file that ends in .down.sql, or take out that \
-             comment if it is a part of the step"
-        );
-    }
     ensure!(
         flyway_kind(name).is_none() || !text::code(sql).any(|code| code.contains("${")),
         "Flyway would fill in its ${{placeholder}}; write the value, or '$' || '{{' if it is none"

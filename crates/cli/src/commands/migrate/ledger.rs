@@ -40,6 +40,10 @@ impl Ledger {
         Ok(Self(rows.into_iter().collect(), order))
     }
 
+    pub fn has(&self, step: &Step) -> bool {
+        self.0.get(&step.name) == Some(&step.hash)
+    }
+
     /// The steps that it has yet to have. It fails if what it has had does not fit them.
     pub fn pending<'a>(&self, steps: &'a [Step]) -> anyhow::Result<&'a [Step]> {
         let (had, rest) =
@@ -52,7 +56,7 @@ impl Ledger {
                 );
             }
         }
-        if let Some(flaw) = rest.iter().find_map(|step| step.flaw.as_ref()) {
+        if let Some(flaw) = rest.iter().find_map(|step| step.flaw.as_ref().or(step.undoing.as_ref())) {
             bail!("{flaw}");
         }
         if let Some(Step { name, .. }) = rest.iter().find(|step| self.0.contains_key(&step.name)) {

@@ -1,8 +1,10 @@
 mod folder;
 mod ledger;
+mod mirror;
 mod naming;
 mod precedent;
 mod readiness;
+mod relatives;
 mod undoing;
 
 use std::path::PathBuf;
@@ -12,7 +14,7 @@ use pagefold_client::{Admin, At, Error, Name};
 use serde_json::json;
 
 use self::folder::Step;
-use self::readiness::{Readiness, Surveyed};
+use self::readiness::{Readiness, Records, Surveyed};
 use super::sql::{Engine, process};
 use crate::each::{Done, Each, Tally};
 use crate::options::admin;
@@ -53,8 +55,8 @@ pub fn run(Args { pattern, dir, canary, dry_run, status, engine, each }: Args) -
     let (mut steps, admin) = (folder::read(&dir)?, admin()?);
     engine.check()?;
     let names = pattern.require(&admin)?;
-    let ledgers = readiness::consult(&admin, &names, &mut steps)?;
-    let surveyed = names.iter().zip(readiness::survey(&admin, &names, ledgers, &steps)?);
+    let records = Records::consult(&admin, &names, &mut steps)?;
+    let surveyed = names.iter().zip(records.judge(&admin, &dir, &steps)?);
     if status {
         return show(&each.format, &steps, surveyed);
     }

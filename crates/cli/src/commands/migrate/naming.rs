@@ -22,6 +22,16 @@ pub fn flyway_kind(file: &str) -> Option<&str> {
     ((["V", "U", "B"].contains(&letter) && is_version) || (letter, version) == ("R", "")).then_some(letter)
 }
 
+/// What release 5645dc8 sorted by, and so the order of the records that it made. Numbers were padded to eight digits.
+pub fn former_order(name: &str) -> Vec<u8> {
+    let pad = |run: &[u8]| {
+        let zeros = if run[0].is_ascii_digit() { 8_usize.saturating_sub(run.len()) } else { 0 };
+        [&b"0".repeat(zeros), run].concat()
+    };
+    let name = name.replacen("__", " ", usize::from(flyway_kind(name).is_some()));
+    name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit()).flat_map(pad).collect()
+}
+
 /// Digits without leading zeros, which are ordered by their value however many they are.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Number(usize, String);
@@ -82,6 +92,15 @@ impl Rank {
                     || !rest.is_some_and(|rest| rest.starts_with(|c: char| c.is_ascii_digit())))
         };
         self.compare(earlier) == Some(Ordering::Equal) || self.doubtful.is_some_and(is_word)
+    }
+
+    /// Whether no whole number fits between an earlier step, or the start, and this one.
+    pub fn is_next_after(&self, earlier: Option<&Self>) -> bool {
+        let value = |rank: &Self| match &rank.written[..] {
+            [only] => only.parse::<u64>().ok(),
+            _ => None,
+        };
+        value(self).zip(earlier.map_or(Some(0), value)).is_some_and(|(own, other)| own.abs_diff(other) <= 1)
     }
 
     pub fn is_numbered(&self) -> bool {

@@ -9,29 +9,18 @@ use anyhow::bail;
 
 use super::folder::Step;
 use super::ledger::{Ledger, ensure_later};
-use super::naming::{Rank, flyway_kind};
-
-/// Whether these records leave a doubt that others might settle.
-pub fn is_lacking(steps: &[Step], ledgers: &[&Ledger]) -> bool {
-    let places = places(steps, ledgers);
-    open_doubt(steps, &places).is_some()
-        || steps.iter().any(|it| it.flaw.is_some() && !places.contains_key(&it.name))
-}
+use super::naming::{Rank, flyway_kind, former_order};
 
 /// Fails if the order is still in doubt.
 pub fn follow(steps: &mut [Step], ledgers: &[&Ledger]) -> anyhow::Result<()> {
     let places = places(steps, ledgers);
-    if open_doubt(steps, &HashMap::new()).is_some() {
+    let by_numbers = HashMap::from_iter(steps.iter().map(|step| step.name.clone()).zip(0..));
+    if open_doubt(steps, &HashMap::new()).is_some() || swapped(steps, ledgers, &by_numbers).is_some() {
         steps.sort_by_key(|step| places.get(&step.name).copied().unwrap_or(usize::MAX));
         if let Some(doubt) = open_doubt(steps, &places) {
             bail!(doubt);
         }
-        let mut orders = trusted(steps, ledgers).into_iter().map(|ledger| order(steps, ledger));
-        let is_swapped =
-            |pair: &&[&String; 2]| matches!(pair.map(|name| places.get(name)), [Some(a), Some(b)] if a > b);
-        if let Some([first, second]) =
-            orders.find_map(|order| order.array_windows().find(is_swapped).copied())
-        {
+        if let Some([first, second]) = swapped(steps, ledgers, &places) {
             bail!(
                 "the databases have not all had {first} and {second} in one order; move out the one that is not numbered as the rest are"
             );
@@ -46,6 +35,19 @@ pub fn follow(steps: &mut [Step], ledgers: &[&Ledger]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Two steps that one database has had against these places, while another has yet to take one of them.
+fn swapped<'a>(
+    steps: &[Step],
+    ledgers: &[&'a Ledger],
+    places: &HashMap<String, usize>,
+) -> Option<[&'a String; 2]> {
+    let matters = |pair: &&[&String; 2]| {
+        matches!(pair.map(|name| places.get(name)), [Some(a), Some(b)] if a > b)
+            && ledgers.iter().any(|ledger| !pair.iter().all(|name| ledger.0.contains_key(*name)))
+    };
+    trusted(steps, ledgers).into_iter().find_map(|it| order(steps, it).array_windows().find(matters).copied())
+}
+
 /// The places of steps in the record that has most of them.
 fn places(steps: &[Step], ledgers: &[&Ledger]) -> HashMap<String, usize> {
     let count = |ledger: &Ledger| steps.iter().filter(|it| ledger.0.get(&it.name) == Some(&it.hash)).count();
@@ -58,7 +60,7 @@ fn places(steps: &[Step], ledgers: &[&Ledger]) -> HashMap<String, usize> {
     steps.iter().filter_map(place).collect()
 }
 
-/// The records that have no two steps against their numbers. A tenant can write its own.
+/// The records whose order some release could have given. A tenant can write its own.
 fn trusted<'a>(steps: &[Step], ledgers: &[&'a Ledger]) -> Vec<&'a Ledger> {
     let ranks = HashMap::<_, _>::from_iter(steps.iter().map(|step| (&step.name, Rank::of(&step.name))));
     let is_in_order = |ledger: &&Ledger| {
@@ -66,7 +68,9 @@ fn trusted<'a>(steps: &[Step], ledgers: &[&'a Ledger]) -> Vec<&'a Ledger> {
         order(steps, ledger).into_iter().all(|name| {
             let rank = &ranks[name];
             last.insert((&rank.series, rank.is_numbered()), name).is_none_or(|earlier: &String| {
-                rank.compare(&ranks[earlier]) != Some(Ordering::Less) || doubt(name, earlier).is_some()
+                rank.compare(&ranks[earlier]) != Some(Ordering::Less)
+                    || doubt(name, earlier).is_some()
+                    || former_order(earlier) <= former_order(name)
             })
         })
     };

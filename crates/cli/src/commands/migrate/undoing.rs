@@ -5,11 +5,14 @@
 
 use std::collections::HashSet;
 
+use super::mirror;
 use super::naming::{Rank, flyway_kind, words};
 use crate::commands::sql::text::{Piece, pieces};
 
 const UNDOING: &str =
     "down downs downgrade dn undo rollback revert reverse backward backwards backout teardown uninstall";
+const UNDOING_ABROAD: &str = "annulation annulla annuler cofnij deshacer desfazer reverter revertir reversión reversão \
+                              rückgängig terugdraaien wycofanie zurück ångra откат відкат 回滚 撤销 ロールバック 롤백";
 /// The others have everyday meanings too, as in `ldap_dn` and `dns_reverse`.
 const PLAINLY_UNDOING: &str = "down downs downgrade undo rollback revert";
 /// What stands before the word in the marks of migration tools.
@@ -70,7 +73,7 @@ pub fn may_be_undo_file(name: &str, others: &[String]) -> bool {
 
 /// The comment with which the undoing half of a file seems to begin.
 pub fn undo_mark(sql: &str) -> Option<&str> {
-    marked_half(sql).or_else(|| unmarked_half(sql)).map(str::trim)
+    marked_half(sql).or_else(|| unmarked_half(sql)).or_else(|| mirror::axis(sql)).map(str::trim)
 }
 
 /// A comment's words, with `MigrateDown` as two and `roll back` as one.
@@ -96,18 +99,26 @@ fn is_heading(line: &str, list: &str) -> bool {
     let is_bare = [&title, &said].iter().any(|words| has_word(words) && words.iter().all(adds_nothing));
     let is_file_name = matches!(&said[..], [.., word, ending] if is_among(list, word) && ending == "sql")
         && !text.contains(' ');
-    let is_mark_of = |tool: &&str| {
-        said.strip_prefix(&words(tool)[..]).and_then(|rest| rest.get(..1)).is_some_and(has_word)
-    };
     let is_set_off = text.starts_with(['#', '=', '/', '[', '<', '*']) || text.starts_with("--");
     let leads = matches!(&said[..], [first, second, ..] if is_among(list, first)
         && is_among(FILLERS, second)
         && (is_set_off || is_among("up down downgrade rollback", first)));
-    is_bare
-        || is_file_name
-        || leads
-        || TOOLS.iter().any(is_mark_of)
-        || (text.starts_with(['+', '!', '@']) && has_word(&said))
+    is_bare || is_file_name || leads || is_directive(line, list)
+}
+
+fn is_directive(line: &str, list: &str) -> bool {
+    let (said, text) = (remark(line), line.trim_start_matches(['-', '/', '*', ' ', '\t']));
+    let has_word = |words: &[String]| words.iter().any(|word| is_among(list, word));
+    let is_mark_of = |tool: &&str| {
+        said.strip_prefix(&words(tool)[..]).and_then(|rest| rest.get(..1)).is_some_and(has_word)
+    };
+    TOOLS.iter().any(is_mark_of) || (text.starts_with(['+', '!', '@']) && has_word(&said))
+}
+
+/// Whether a line above all the SQL says that this undoes a step. One that says more, as `Revert #12`, describes a step.
+fn heads_undo_file(line: &str) -> bool {
+    let is_bare = remark(line).iter().all(|word| is_among(UNDOING, word) || is_among(FILLERS, word));
+    is_directive(line, UNDOING) || (is_bare && is_heading(line, UNDOING))
 }
 
 fn marked_half(sql: &str) -> Option<&str> {
@@ -131,7 +142,11 @@ fn marked_half(sql: &str) -> Option<&str> {
                     }
                     // Liquibase keeps the undoing SQL in the comment itself.
                     let is_inline = is_liquibase && said.first().is_some_and(|word| word == "rollback");
-                    mark = mark.or((!is_inline && (follows_up || is_heading(line, UNDOING))).then_some(line));
+                    let is_mark = match last_code.is_some() || has_upper_half {
+                        true => is_heading(line, UNDOING) || is_heading(line, UNDOING_ABROAD),
+                        false => heads_undo_file(line),
+                    };
+                    mark = mark.or((!is_inline && (follows_up || is_mark)).then_some(line));
                     has_upper_half |= is_heading(line, "up ups upgrade forward");
                 }
             }
@@ -199,7 +214,24 @@ mod tests {
         ] {
             assert_eq!(undo_mark(sql), Some("-- Zurück"));
         }
+        for (up, down) in [
+            ("UPDATE t SET a = a * 100", "UPDATE t SET a = a / 100"),
+            ("UPDATE t SET a = 'x' WHERE a = 'y'", "UPDATE t SET a = 'y' WHERE a = 'x'"),
+            (
+                "UPDATE t SET a = 1 WHERE b; UPDATE u SET a = 1",
+                "UPDATE t SET a = 0 WHERE b; UPDATE u SET a = 0",
+            ),
+            ("INSERT INTO t VALUES (1, 'x')", "DELETE FROM t WHERE b = 'x'"),
+            ("ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t"),
+        ] {
+            assert_eq!(undo_mark(&format!("{up};\n-- Kumoa\n{down}")), Some("-- Kumoa"), "{up}");
+        }
         for sql in [
+            "-- Rollback: drop the table\nCREATE TABLE t(a)",
+            "UPDATE t SET a = a * 100;\n-- Fee\nUPDATE t SET a = a + 50",
+            "UPDATE t SET a = 0;\n-- Staff\nUPDATE t SET a = 1 WHERE b",
+            "UPDATE t SET a = 1 WHERE b = 0;\n-- Others\nUPDATE t SET a = 0 WHERE b = 1",
+            "INSERT INTO t VALUES ('new');\n-- Tidy\nDELETE FROM t WHERE a = 'old'",
             "-- Undo the mistake of step 3\nDROP TABLE t",
             "SELECT 1;\n-- Round the prices down to whole cents\nUPDATE t SET a = 1",
             "INSERT INTO t VALUES ('\n-- Down\n'); SELECT 1",

@@ -1,6 +1,8 @@
 //! The files that a script attaches inside our transaction.
 
+use std::cell::RefCell;
 use std::ffi::c_int;
+use std::fs;
 use std::path::Path;
 
 use anyhow::ensure;
@@ -13,23 +15,26 @@ const NOT_A_PATH: &str = "without --no-transaction, ATTACH needs a path in quote
 const NOT_A_NAME: &str = "without --no-transaction, DETACH needs a plain name";
 const DETACHED: &str =
     "it uses a file that it has detached; write the schema before a table that several have, as in main.t";
+const SEARCHES: &str = "its pragma could read a file that it has detached; name the schema, as in pragma_table_info('t', 'main')";
+const UNSAVED: &str = "it attaches a file again whose changes are not yet saved; leave that attached";
 const REHEARSED: &str = "a rehearsal cannot make or change a file that it attaches";
 
+#[derive(Default)]
 pub struct Attachments {
     is_rehearsal: bool,
-    has_file: bool,
+    files: Vec<String>,
+    /// Those that were attached when one may have been changed.
+    written: Vec<String>,
     may_have_used_one: bool,
     /// SQLite lets go of no file that it has used inside a transaction, so these stay attached until its end.
     detached: Vec<String>,
+    /// What a pragma finds before it gets to those. `None` while we ask.
+    own_names: Option<Vec<String>>,
 }
 
 impl Attachments {
     pub fn new(is_rehearsal: bool) -> Self {
-        Self { is_rehearsal, has_file: false, may_have_used_one: false, detached: Vec::new() }
-    }
-
-    pub fn detached(&self) -> Vec<String> {
-        self.detached.clone()
+        Self { is_rehearsal, ..Self::default() }
     }
 
     /// The authorizer's answer if this has one, or why the statement is refused.
@@ -38,7 +43,16 @@ impl Attachments {
         let is_attached = schema.is_some_and(|it| !["main", "temp"].contains(&it));
         self.may_have_used_one |= is_attached
             || (schema.is_none() && [ffi::SQLITE_READ, ffi::SQLITE_PRAGMA].contains(&asked.action));
+        let changes = [ffi::SQLITE_INSERT, ffi::SQLITE_UPDATE, ffi::SQLITE_DELETE, ffi::SQLITE_ALTER_TABLE];
+        if is_attached && changes.contains(&asked.action) {
+            self.written.clone_from(&self.files);
+        }
         match (asked.action, asked.first) {
+            (ffi::SQLITE_PRAGMA, Some(pragma))
+                if schema.is_none() && self.may_find_detached(pragma, asked.second) =>
+            {
+                return Err(SEARCHES);
+            }
             (ffi::SQLITE_ATTACH, Some(":memory:")) => {}
             (ffi::SQLITE_ATTACH, file) => {
                 // Any other name would create a Pagefold database, whatever became of the transaction.
@@ -46,7 +60,13 @@ impl Attachments {
                 if self.is_rehearsal && !Path::new(file).exists() {
                     return Err(REHEARSED);
                 }
-                self.has_file = true;
+                let is_same = |it: &String| {
+                    fs::canonicalize(it).is_ok_and(|it| fs::canonicalize(file).ok() == Some(it))
+                };
+                if self.written.iter().any(is_same) {
+                    return Err(UNSAVED);
+                }
+                self.files.push(file.into());
             }
             (ffi::SQLITE_DETACH, _) if !self.may_have_used_one => {}
             (ffi::SQLITE_DETACH, name) => {
@@ -58,29 +78,33 @@ impl Attachments {
             }
             (ffi::SQLITE_READ, _) => {}
             (ffi::SQLITE_PRAGMA, _) if asked.second.is_none() => {}
-            _ if self.is_rehearsal && self.has_file && is_attached => return Err(REHEARSED),
+            _ if self.is_rehearsal && !self.files.is_empty() && is_attached => return Err(REHEARSED),
             _ => {}
         }
         Ok(None)
     }
+
+    fn may_find_detached(&self, pragma: &str, argument: Option<&str>) -> bool {
+        let (pragma, Some(own)) = (pragma.to_ascii_lowercase(), &self.own_names) else { return false };
+        let searches = ["table_", "index_", "foreign_key_"].iter().any(|it| pragma.starts_with(it));
+        ["table_list", "database_list"].contains(&&*pragma)
+            || (searches && argument.is_some_and(|name| !own.iter().any(|it| it.eq_ignore_ascii_case(name))))
+    }
 }
 
 /// Fails if a statement would read a detached file. The authorizer is not told of all reads, but the program shows them.
-pub fn ensure_unused(detached: &[String], db: &Connection, statement: &Statement) -> anyhow::Result<()> {
+pub fn ensure_unused(
+    attachments: &RefCell<Attachments>,
+    db: &Connection,
+    statement: &Statement,
+) -> anyhow::Result<()> {
     // Others, such as `DROP TABLE IF EXISTS`, open every file.
     const READING: [&str; 8] =
         ["create", "delete", "insert", "replace", "select", "update", "values", "with"];
+    let detached = attachments.borrow().detached.clone();
     if detached.is_empty() {
         return Ok(());
     }
-    let sql = statement.sql();
-    let verb = pieces(&sql).find_map(|piece| match piece {
-        Piece::Code(code) if code != ";" => Some(code),
-        _ => None,
-    });
-    let Some(verb) = verb.filter(|verb| READING.iter().any(|it| verb.eq_ignore_ascii_case(it))) else {
-        return Ok(());
-    };
     let rows = |sql: &str| {
         let mut rows = Vec::new();
         for (_, statement) in db.statements(sql) {
@@ -91,8 +115,19 @@ pub fn ensure_unused(detached: &[String], db: &Connection, statement: &Statement
         }
         anyhow::Ok(rows)
     };
+    attachments.borrow_mut().own_names = None;
     let mut files = rows("PRAGMA database_list")?;
     files.retain(|file| detached.iter().any(|name| name.eq_ignore_ascii_case(&file[1])));
+    let names = rows("SELECT name FROM main.sqlite_schema UNION ALL SELECT name FROM temp.sqlite_schema")?;
+    attachments.borrow_mut().own_names = Some(names.concat());
+    let sql = statement.sql();
+    let verb = pieces(&sql).find_map(|piece| match piece {
+        Piece::Code(code) if code != ";" => Some(code),
+        _ => None,
+    });
+    let Some(verb) = verb.filter(|verb| READING.iter().any(|it| verb.eq_ignore_ascii_case(it))) else {
+        return Ok(());
+    };
     let program = rows(&format!("EXPLAIN {}", &sql[verb.as_ptr().addr() - sql.as_ptr().addr()..]))?;
     let opens_one =
         |step: &Vec<String>| step[1] == "Transaction" && files.iter().any(|file| file[0] == step[2]);

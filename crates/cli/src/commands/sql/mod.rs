@@ -1,3 +1,4 @@
+mod aliases;
 mod attachments;
 pub mod online;
 pub mod process;

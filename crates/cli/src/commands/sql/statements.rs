@@ -10,7 +10,7 @@ use rusqlite::ffi;
 
 use super::attachments::{Attachments, ensure_unused};
 use super::transactions::{Heard, Transactions};
-use super::{Passing, execute, explain};
+use super::{Passing, aliases, execute, explain};
 use crate::computed;
 use crate::each::Rows;
 use crate::library::{Connection, Statement};
@@ -87,8 +87,7 @@ impl Script {
             if statement.is_explain() {
                 self.finish(db, statement)?;
             } else {
-                let detached = attachments.borrow().detached();
-                ensure_unused(&detached, db, &statement)?;
+                ensure_unused(&attachments, db, &statement)?;
                 self.change(db, statement, changes)?;
                 nested.iter_mut().try_for_each(|nested| nested.follow(db, &heard, writes))?;
             }
@@ -96,6 +95,7 @@ impl Script {
             shared.take();
             Ok(())
         };
+        let script = &if is_nested { aliases::set_apart(script) } else { script.into() };
         for (offset, statement) in db.statements(script) {
             let outcome = run(statement).map_err(|error| refusal.take().map_or(error, |why| anyhow!(why)));
             outcome.map_err(|error| with_line(error, script, offset))?;
