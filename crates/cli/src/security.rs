@@ -118,8 +118,8 @@ pub fn follow_identity((certificates, key): (PathBuf, PathBuf)) -> anyhow::Resul
     follow([certificates, key], |[certificates, key]| Ok(Identity::new(certificates, key)?), |_| ())
 }
 
-/// What some files say, now and after each change. A change that makes no sense is logged and ignored, and
-/// the old value is marked as `outdated`.
+/// What some files say, now and after each change. A change that makes no sense or can't be read is logged and
+/// ignored, and the old value is marked as `outdated`.
 fn follow<T: Send + Sync + 'static, const N: usize>(
     files: [PathBuf; N],
     parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
@@ -130,15 +130,18 @@ fn follow<T: Send + Sync + 'static, const N: usize>(
         let contents = files.iter().map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
         Ok(contents.try_into().expect("there is one for each file"))
     };
-    let mut contents = read().with_context(|| format!("cannot read {names}"))?;
+    let contents = read().with_context(|| format!("cannot read {names}"))?;
     let (sender, receiver) = watch::channel(parse(&contents).with_context(|| format!("cannot use {names}"))?);
     std::thread::spawn(move || {
+        let mut last = Some(contents);
         while !sender.is_closed() {
             std::thread::sleep(LOOK_EVERY);
-            // A file that is being replaced may be missing for a moment.
-            let Some(changed) = read().ok().filter(|now| *now != contents) else { continue };
-            contents = changed;
-            match parse(&contents) {
+            let now = read();
+            if now.as_ref().ok() == last.as_ref() {
+                continue;
+            }
+            last = now.as_ref().ok().cloned();
+            match now.map_err(anyhow::Error::from).and_then(|contents| parse(&contents)) {
                 Ok(value) => {
                     sender.send_replace(value);
                     tracing::info!(files = names, "took up a change");

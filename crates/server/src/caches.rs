@@ -4,91 +4,57 @@
 //! which cache answers at its address, since it may have taken that from one which has stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures::future::try_join_all;
-use pagefold_protocol::admin::MAX_ENTRIES;
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::{ANNOUNCEMENTS, PackError};
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
-use xxhash_rust::xxh3::xxh3_64;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::contact::host_name;
 use crate::groups::Group;
-use crate::keys::Key;
 use crate::members;
+use crate::members::cache::{By, Cache, NO_CACHE};
 use crate::node::Node;
 
-/// The commit store may be lost, or a server that was only cut off may be forgotten.
+/// Either store may lose a record.
 const NOTE_EVERY: Duration = Duration::from_secs(600);
 const TRY_EVERY: Duration = Duration::from_secs(1);
 const FOLDER: &str = "caches";
-const NO_CACHE: u64 = 0;
-
-#[derive(PartialEq, Serialize, Deserialize)]
-pub struct Cache {
-    /// A hash of its machine, its folder and when that was made, which stay when the address changes.
-    place: u64,
-    address: String,
-}
-
-/// The two lists that a group has.
-#[derive(Clone, Copy)]
-enum By {
-    Place,
-    Address,
-}
-
-impl By {
-    /// That of a cache, or the one before the first.
-    fn key<'a>(self, group: &'a Group, cache: Option<&Cache>) -> Key<'a, Cache> {
-        let (prefix, hash) = match self {
-            Self::Place => ("cache", cache.map(|it| it.place)),
-            Self::Address => ("cache-at", cache.map(|it| members::position(&it.address))),
-        };
-        Key::new(&group.records, format!("{prefix}/{:016x}", hash.unwrap_or(0)))
-    }
-
-    async fn all(self, group: &Group) -> Result<Vec<Cache>, Refusal> {
-        let mut caches = Vec::<Cache>::new();
-        loop {
-            let more = self.key(group, caches.last()).following(MAX_ENTRIES).await?;
-            if more.is_empty() {
-                return Ok(caches);
-            }
-            caches.extend(more);
-        }
-    }
-}
 
 impl Node {
     /// Keeps this server's cache on record, until it is cancelled.
     pub async fn keep_cache_noted(&self) {
-        let (home, cache) =
-            (&self.members.home, Cache { place: self.place_of_cache(), address: self.address.clone() });
+        let own = &self.heartbeat.cache;
         let note = async || {
-            By::Address.key(home, Some(&cache)).set(Some(&cache)).await?;
-            if cache.place != NO_CACHE {
-                By::Place.key(home, Some(&cache)).set(Some(&cache)).await?;
-                while self.note_in_pack_store(&cache).await.is_err() {
-                    sleep(TRY_EVERY).await;
-                }
+            own.note(&self.members.home).await?;
+            while own.record.place != NO_CACHE && self.note_in_pack_store(&own.record).await.is_err() {
+                sleep(TRY_EVERY).await;
             }
             Ok::<_, Refusal>(())
         };
         loop {
-            let is_noted = self.upgrade.is_complete(ProtocolVersion::V6) && note().await.is_ok();
-            sleep(if is_noted { NOTE_EVERY } else { TRY_EVERY }).await;
+            if !self.upgrade.is_complete(ProtocolVersion::V6) || note().await.is_err() {
+                sleep(TRY_EVERY).await;
+            } else if timeout(NOTE_EVERY, own.forgotten.notified()).await.is_ok() {
+                // No purge has asked it meanwhile.
+                _ = self.archive.forget_deleted_packs(None).await;
+            }
         }
     }
 
-    fn place_of_cache(&self) -> u64 {
-        let Some(folder) = self.archive.cache_folder() else { return NO_CACHE };
-        let folder = std::path::absolute(folder).unwrap_or_else(|_| folder.into());
-        let made = folder.metadata().and_then(|it| it.created()).unwrap_or(UNIX_EPOCH);
-        let made = made.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-        xxh3_64(format!("{}:{}:{made}", host_name(), folder.display()).as_bytes()).max(NO_CACHE + 1)
+    /// Fails if a purge that calls this server's address may mean another cache.
+    pub async fn check_alone_at_address(&self) -> Result<(), Refusal> {
+        let own = &self.heartbeat.cache;
+        let check = async || {
+            self.groups.refresh().await?;
+            let is_other =
+                |(place, address): (&u64, &String)| *address == self.address && *place != own.record.place;
+            match self.known_caches().await?.iter().any(is_other) {
+                true => Err(Refusal::Invalid("an earlier server or disk at this address has a cache".into())),
+                false => Ok(()),
+            }
+        };
+        own.is_alone.get_or_try_init(check).await.copied()
     }
 
     async fn note_in_pack_store(&self, Cache { place, address }: &Cache) -> Result<(), PackError> {
@@ -127,17 +93,24 @@ impl Node {
         Ok(try_join_all(groups.iter().map(|group| list.all(group))).await?.into_iter().flatten().collect())
     }
 
-    /// The addresses of all servers that may have copies of packs, whether they run or not. One whose address is now another's
-    /// has a name at which nobody answers.
-    pub async fn servers_with_copies(&self) -> Result<BTreeSet<String>, Refusal> {
-        let (mut addresses, mut caches) = (self.all_members().await?, Vec::new());
+    /// The address of each place.
+    async fn known_caches(&self) -> Result<BTreeMap<u64, String>, Refusal> {
+        let mut caches = Vec::new();
         // Until there has been a recovery, a purge need not depend on every cell.
         if !self.archive.pack_store().list(ANNOUNCEMENTS).await.map_err(later)?.is_empty() {
             caches.extend(self.caches_in_pack_store().await?.into_iter().map(|(_, cache)| cache));
         }
         caches.extend(self.caches_by(By::Place).await?);
+        Ok(caches.into_iter().map(|it| (it.place, it.address)).collect())
+    }
+
+    /// The addresses of all servers that may have copies of packs, whether they run or not. One whose address is now another's
+    /// has a name at which nobody answers.
+    pub async fn servers_with_copies(&self) -> Result<BTreeSet<String>, Refusal> {
+        let (mut addresses, caches) = (self.all_members().await?, self.known_caches().await?);
         let mut answering = self.caches_by(By::Address).await?;
-        for (place, address) in BTreeMap::from_iter(caches.into_iter().map(|it| (it.place, it.address))) {
+        answering.push(Cache { place: self.heartbeat.cache.record.place, address: self.address.clone() });
+        for (place, address) in caches {
             if answering.iter().any(|it| it.address == address && it.place != place) {
                 addresses.insert(format!("{address} (an earlier server or disk at that address)"));
             } else {

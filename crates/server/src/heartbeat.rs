@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::gauge::Gauge;
 use crate::groups::Groups;
 use crate::identity;
+use crate::members::cache::OwnCache;
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::owner_table::OwnerTable;
 use crate::placement::{Assessor, Headroom, Report, Server, ServerKey, Strain, Usage, host};
@@ -19,6 +20,7 @@ const MEASURE_EVERY: Duration = Duration::from_secs(1);
 pub const MOST_REPORTED: usize = 32;
 
 pub struct Heartbeat {
+    pub cache: OwnCache,
     address: String,
     groups: Arc<Groups>,
     members: Arc<Members>,
@@ -45,6 +47,7 @@ impl Heartbeat {
         let ((rack, reporting, assessment), gauge): (_, Gauge) =
             (Default::default(), Box::new(|| Some(Usage::IDLE)));
         Self {
+            cache: members.own_cache(&address),
             address,
             groups,
             members,
@@ -117,7 +120,15 @@ impl Heartbeat {
         self.owners.accepting()?;
         let mut server = self.server();
         Arc::make_mut(&mut server.report).follows = follows;
-        self.members.report(server, self.load()).await
+        let (reported, noted) = tokio::join!(self.members.report(server, self.load()), self.note_cache());
+        reported.and(noted)
+    }
+
+    async fn note_cache(&self) -> Result<(), Refusal> {
+        match self.groups.upgrade().is_complete(ProtocolVersion::V6) {
+            true => self.cache.note_if_forgotten(&self.members.home).await,
+            false => Ok(()),
+        }
     }
 
     /// Reports news without waiting for the heartbeat, which would repeat a report that fails.
@@ -133,6 +144,7 @@ impl Heartbeat {
     /// Takes the server off the list, once its table of owners is closed.
     pub async fn leave(&self) -> Result<(), Refusal> {
         let _reporting = self.reporting.lock().await;
+        self.note_cache().await?;
         self.members.leave(&self.address).await
     }
 

@@ -5,6 +5,7 @@
 //! get its databases. So a server usually has one lease and one log writer, and a group hears from its server pool
 //! alone. A server looks at a fixed number of others, so its cost does not grow with the cluster.
 
+pub mod cache;
 mod heard;
 mod keyrings;
 mod record;
@@ -147,6 +148,10 @@ impl Members {
             clock,
             archive,
         }
+    }
+
+    pub fn own_cache(&self, address: &str) -> cache::OwnCache {
+        cache::OwnCache::new(self.archive.cache_folder(), address.into())
     }
 
     /// Reports this server, which has so many requests a second.

@@ -79,6 +79,7 @@ impl Node {
         Forget { database, homes }: Forget,
     ) -> Result<(), Refusal> {
         allow(grant, &self.catalog.name_of(database).await?, Access::Admin)?;
-        self.archive.forget_deleted_packs(Some(&homes)).await.map_err(refusal::of)
+        self.archive.forget_deleted_packs(Some(&homes)).await.map_err(refusal::of)?;
+        self.check_alone_at_address().await
     }
 }
