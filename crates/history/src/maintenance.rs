@@ -58,7 +58,7 @@ pub(crate) struct Maintenance {
     /// The last version of a merge that met a damaged pack. Later layers must go on being merged.
     damaged: Mutex<Option<Version>>,
     /// Until then, readers of the previous owner may not have pinned their versions here.
-    pub grace_ends: Instant,
+    pub grace_ends: Mutex<Instant>,
     /// The steady time at which a layer last had to do without fresh images, until that has been made up for.
     pub left_open: Mutex<Option<Duration>>,
     /// The limit on the packs' size for which a commit was last refused, and when.
@@ -79,7 +79,7 @@ impl Maintenance {
             rewriting: Default::default(),
             sweeping: Default::default(),
             damaged: Default::default(),
-            grace_ends: Instant::now() + grace,
+            grace_ends: Mutex::new(Instant::now() + grace),
             left_open: Default::default(),
             over_limit: Default::default(),
             is_followed: Default::default(),
@@ -155,7 +155,8 @@ impl History {
             .first()
             .map(|layer| layer.first_time.0.saturating_add(micros(self.retention())));
         if expiry.is_some_and(|expiry| expiry <= self.archive.options.clock.wall().0) {
-            tokio::time::sleep_until(self.maintenance.grace_ends).await;
+            let grace_ends = *self.maintenance.grace_ends.lock();
+            tokio::time::sleep_until(grace_ends).await;
         }
         // Under load there is always a little more that has just expired.
         let horizon = self.horizon();
@@ -307,7 +308,7 @@ async fn tidy_loop(mut pacer: Pacer) {
     while let Some(history) = pacer.next().await {
         let busy = std::mem::replace(&mut sequence, history.manifest().sequence) != sequence;
         let list = match listed {
-            None => Instant::now() >= history.maintenance.grace_ends,
+            None => Instant::now() >= *history.maintenance.grace_ends.lock(),
             Some(listed) => busy && listed.elapsed() > ORPHAN_INTERVAL,
         };
         let round = async {

@@ -165,7 +165,7 @@ async fn last_shared(
 }
 
 /// The last commit in the layers that is `early`.
-async fn last_folded(
+pub(crate) async fn last_folded(
     packs: &Packs,
     manifest: &Manifest,
     early: impl Fn(Version, Timestamp) -> bool,

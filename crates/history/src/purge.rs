@@ -6,7 +6,10 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Timestamp, Version};
 use tokio::time::{Instant, sleep};
 
+use crate::clock::micros;
 use crate::keys::Keys;
+use crate::manifest::Manifest;
+use crate::origins::last_folded;
 use crate::rewrite::Wanted;
 use crate::sweep::MOST_FORK_REFS;
 use crate::{Error, History};
@@ -32,6 +35,21 @@ impl History {
     /// fork uses stays until that has been purged too.
     pub async fn purge(&self) -> Result<(), Error> {
         self.catch_up_with_source().await?;
+        self.purge_unless_deposed().await
+    }
+
+    /// The same for a dropped database, which has no readers to wait for, and hears no more of a source.
+    pub async fn purge_dropped(&self) -> Result<(), Error> {
+        *self.maintenance.grace_ends.lock() = Instant::now();
+        self.purge_unless_deposed().await
+    }
+
+    async fn purge_unless_deposed(&self) -> Result<(), Error> {
+        let Err(error) = Box::pin(self.remove_unkept()).await else { return Ok(()) };
+        Err(self.versions.unless_deposed(error).await)
+    }
+
+    async fn remove_unkept(&self) -> Result<(), Error> {
         self.fold().await?;
         let mut replaced: BTreeSet<_> = self.manifest().all_layers().map(|layer| layer.id).collect();
         Box::pin(self.tidy_now(Wanted::ToPurge)).await?;
@@ -93,6 +111,40 @@ impl History {
         }
         relatives.remove(&self.id);
         Ok(relatives)
+    }
+
+    /// Whether a relative keeps packs that `homes` wrote, and that may have bytes which none of its kept versions has.
+    pub async fn needs_purge_of(&self, relative: DatabaseId, homes: &[DatabaseId]) -> Result<bool, Error> {
+        let read = async || Manifest::get(&*(self.archive.placement)(relative), &Keys::of(relative)).await;
+        let Some(theirs) = read().await? else { return Ok(false) };
+        let mut kept =
+            BTreeSet::from_iter(theirs.all_layers().filter(|it| it.inline.is_none()).map(|it| it.id));
+        for home in homes {
+            kept.extend(self.archive.held(*home, relative).await?);
+        }
+        let own = self.manifest();
+        let stays_anyway = |id| own.all_layers().any(|it| it.id == id && it.cut.first_pack == 0);
+        kept.retain(|id| homes.contains(&id.home) && !stays_anyway(*id));
+        if kept.is_empty() {
+            return Ok(false);
+        }
+        let used = Vec::from_iter(theirs.layers.iter().filter(|it| kept.contains(&it.id)).cloned());
+        let now = self.believed().time();
+        let is_expired = |_, time: Timestamp| {
+            theirs.extras.hold <= Some(now) && time.0.saturating_add(micros(theirs.retention)) <= now.0
+        };
+        let judge = async {
+            let expired = last_folded(&self.archive.packs, &theirs, is_expired).await?;
+            Ok(used.len() < kept.len()
+                || expired.is_some_and(|it| it.version > theirs.gc_horizon.version)
+                || self.has_excess(&used).await?)
+        };
+        match judge.await {
+            Err(Error::Damaged(_)) if read().await?.is_none_or(|it| it.encode() != theirs.encode()) => {
+                Err(Error::Unavailable("a fork is being rewritten or deleted".into()))
+            }
+            verdict => verdict,
+        }
     }
 
     fn homes(&self) -> Vec<DatabaseId> {

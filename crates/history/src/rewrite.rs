@@ -45,7 +45,7 @@ impl History {
     /// Collects, moves a layer or merges, if any is due. Says whether one was. Nothing after `horizon` counts as expired.
     pub(crate) async fn rewrite(&self, wanted: Wanted, horizon: Timestamp) -> Result<bool, Error> {
         let mut judged = self.maintenance.rewriting.lock().await;
-        let is_in_grace = Instant::now() < self.maintenance.grace_ends;
+        let is_in_grace = Instant::now() < *self.maintenance.grace_ends.lock();
         if !is_in_grace {
             Box::pin(self.tidy_pinned(wanted == Wanted::ToPurge)).await?;
         }

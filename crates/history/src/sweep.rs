@@ -250,7 +250,11 @@ impl Archive {
         Ok(OtherCells { used, ..OtherCells::default() })
     }
 
-    async fn held(&self, home: DatabaseId, holder: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
+    pub(crate) async fn held(
+        &self,
+        home: DatabaseId,
+        holder: DatabaseId,
+    ) -> Result<BTreeSet<LayerId>, Error> {
         Ok(keys::get(&*(self.placement)(holder), &Keys::of(home).fork_ref(holder)).await?.unwrap_or_default())
     }
 

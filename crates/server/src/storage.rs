@@ -1,6 +1,8 @@
 //! The requests about where a database's history is stored: `gc --purge`, `move --cell` and their part of `info`.
 
 use pagefold_access::{Access, Grant};
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::{Error, History};
 use pagefold_protocol::storage::{Copies, Forget, Report, Request};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 
@@ -8,6 +10,7 @@ use crate::authorization::{allow, denied};
 use crate::manage::let_brief_pins_lapse;
 use crate::node::Node;
 use crate::owner::Owner;
+use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::refusal;
 use crate::sight::Sight;
 
@@ -49,19 +52,8 @@ impl Node {
             let servers = others.chain(self.region.follower_url()).collect();
             copies = Some(Copies { homes: storage.homes, servers, ..Copies::default() });
         }
-        if let (Request::Purge(_), Some(copies)) = (request, &mut copies) {
-            for fork in history.relatives().await.map_err(refusal::of)? {
-                match self.catalog.name_of(fork).await {
-                    Ok(name)
-                        if grant.databases.covers(name.as_str())
-                            && self.look_up(&name).await? == Some(fork) =>
-                    {
-                        copies.forks.push(name);
-                    }
-                    Ok(_) | Err(Refusal::NoDatabase) => copies.other_forks += 1,
-                    Err(refusal) => return Err(refusal),
-                }
-            }
+        if let (Request::Purge(time), Some(copies)) = (request, &mut copies) {
+            Box::pin(self.see_to_relatives(grant, history, time, copies)).await?;
         }
         Ok(Report {
             oldest_bytes: Some(storage.oldest.1).filter(|_| sight.first() <= storage.oldest.0),
@@ -71,6 +63,91 @@ impl Node {
             cells: storage.cells.into_iter().map(|(cell, bytes)| (cell as u16, bytes)).collect(),
             copies,
         })
+    }
+
+    /// Lists the relatives that the caller can purge by name, and purges those that are dropped. Fails if another needs it.
+    async fn see_to_relatives(
+        &self,
+        grant: &Grant,
+        history: &History,
+        time: Timestamp,
+        copies: &mut Copies,
+    ) -> Result<(), Refusal> {
+        let (own_homes, mut out_of_reach) = (self.homes_in_scope(grant, history, &copies.homes).await?, 0);
+        for id in history.relatives().await.map_err(refusal::of)? {
+            let Some(ownership) = OwnershipRecord::of(&self.groups, id).await? else {
+                copies.other_forks += 1;
+                continue;
+            };
+            let name = &ownership.listing.name;
+            let is_covered = grant.databases.covers(name.as_str());
+            // This also completes the undoing of a drop.
+            let is_named = self.look_up(name).await? == Some(id);
+            if is_covered && is_named {
+                copies.forks.push(name.clone());
+                continue;
+            }
+            copies.other_forks += 1;
+            if ownership.state == OwnershipState::Dropping {
+                self.finish_drop(&ownership.listing).await?;
+            }
+            let homes = if is_covered { &copies.homes } else { &own_homes };
+            if history.needs_purge_of(id, homes).await.map_err(refusal::of)? {
+                match is_named {
+                    true => out_of_reach += 1,
+                    false => self.purge_dropped(ownership, is_covered.then_some(time)).await?,
+                }
+            }
+        }
+        if out_of_reach > 0 {
+            return Err(Refusal::Invalid(format!(
+                "forks outside the token's scope ({out_of_reach}) keep its old packs; purge with a token that covers them"
+            )));
+        }
+        self.archive.forget_deleted_packs(Some(&copies.homes)).await.map_err(refusal::of)
+    }
+
+    /// What another scope wrote, such as a template, is for that one to erase. Of a home that is gone, only origins have the name.
+    async fn homes_in_scope(
+        &self,
+        grant: &Grant,
+        history: &History,
+        homes: &[DatabaseId],
+    ) -> Result<Vec<DatabaseId>, Refusal> {
+        let (scope, mut covered) = (&grant.databases, Vec::new());
+        let may_be_own = history.last_recovered().is_some()
+            || history.origins().iter().any(|it| it.name.as_ref().is_none_or(|name| scope.covers(name)));
+        for &home in homes {
+            let ownership = OwnershipRecord::of(&self.groups, home).await?;
+            if ownership.map_or(may_be_own, |it| scope.covers(it.listing.name.as_str())) {
+                covered.push(home);
+            }
+        }
+        Ok(covered)
+    }
+
+    /// Opens a database that has no name, for as long as its purge takes. `time` is that of an admin of its own.
+    async fn purge_dropped(
+        &self,
+        ownership: OwnershipRecord,
+        time: Option<Timestamp>,
+    ) -> Result<(), Refusal> {
+        let changing = || Refusal::Later("a fork is being made, recovered, purged or brought back".into());
+        let (id, group) = (ownership.listing.id, self.groups.of(ownership.listing.id).await?);
+        let ownership = self.settle_drop(&group, ownership).await?;
+        let OwnershipState::Discarded(_) = ownership.state else { return Err(changing()) };
+        let failed = |error| match error {
+            Error::Deposed | Error::Dropped => changing(),
+            error => refusal::of(error),
+        };
+        let history = self.archive.take_over(id, Some(ownership.label())).await.map_err(failed)?;
+        history.close();
+        // From here on, whoever undoes the drop fences this out.
+        if OwnershipRecord::key(&group, id).get().await? != Some(ownership) {
+            return Err(changing());
+        }
+        time.into_iter().for_each(|time| history.vouch_for(time));
+        history.purge_dropped().await.map_err(failed)
     }
 
     pub async fn forget_deleted(

@@ -313,3 +313,14 @@ fn the_margin_of_a_predicate_lock_is_given_once() {
     };
     assert_eq!([grows(), grows()], [true, false]);
 }
+
+#[test]
+fn a_scope_that_has_filled_its_part_of_the_log_can_still_drop() {
+    let server = Guarded::start();
+    let token = token_with(&server.keys, "--max-history-size=300");
+    eventually(|| {
+        server.command(&token, "retention ours/shop 1h").is_err_and(|why| why.contains("cluster's log"))
+    });
+    server.command(&token, "drop ours/shop --yes").unwrap();
+    server.command(&token, "drop ours/shop --forever --yes").unwrap();
+}

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -7,6 +8,8 @@ use pagefold_recovery::region::may_be_follower;
 use super::follow::other_region;
 use crate::options::admin;
 use crate::output;
+
+const MOST_ROUNDS: u32 = 16;
 
 /// Fold and collect now, and wait for it
 ///
@@ -73,19 +76,34 @@ fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<(Vec<String>, Opti
         ));
     }
     // A pack that a fork shares can have later versions than the fork does.
-    for fork in &copies.forks {
-        match admin.purge_relative(fork.as_str()) {
-            Err(pagefold_client::Error::NotFound(_)) => {
-                copies.other_forks += 1;
-                continue;
+    let mut purged = BTreeSet::new();
+    for round in 1.. {
+        let mut is_whole = true;
+        for fork in &BTreeSet::from_iter(std::mem::take(&mut copies.forks)) - &purged {
+            match admin.purge_relative(fork.as_str()) {
+                Err(pagefold_client::Error::NotFound(_)) => is_whole = false,
+                theirs => {
+                    let silent = theirs?.copies.unwrap_or_default().servers;
+                    copies.servers.extend(silent);
+                    purged.insert(fork);
+                }
             }
-            theirs => copies.servers.extend(theirs?.copies.unwrap_or_default().servers),
         }
-        notes.push(format!("Its relative {fork} was purged too, and keeps its own versions."));
+        if is_whole {
+            break;
+        }
+        // The owner purges those that have been dropped meanwhile.
+        ensure!(round < MOST_ROUNDS, "forks of {name} keep being made and dropped; purge again");
+        let again = admin.purge_expired(name.as_str())?.copies.unwrap_or_default();
+        copies.servers.extend(again.servers);
+        (copies.forks, copies.other_forks) = (again.forks, again.other_forks);
     }
+    notes.extend(
+        purged.iter().map(|fork| format!("Its relative {fork} was purged too, and keeps its own versions.")),
+    );
     if copies.other_forks > 0 {
         notes.push(format!(
-            "Relatives that are dropped or outside the token's scope, and keep the packs that they share: {}.",
+            "Relatives that are dropped or outside the token's scope, and keep their own versions: {}.",
             copies.other_forks
         ));
     }

@@ -41,14 +41,24 @@ pub fn run(Args { cell, into, .. }: Args) -> Result<()> {
 /// Moves each database that uses a cell and has not been `seen`, and says whether there was any.
 fn move_out(admin: &Admin, cell: u16, into: u16, seen: &mut BTreeSet<DatabaseId>) -> Result<bool> {
     let move_one = |name: &str| {
-        let uses = |it: &StorageReport| it.cell == cell || it.cells.iter().any(|(at, _)| *at == cell);
-        let Some(report) = admin.storage(name)?.filter(uses) else { return Ok(false) };
-        admin.move_to_cell(name, if report.cell == cell { into } else { report.cell }).map(|_| true)
+        // What a database in a third cell has left behind is copied with the rest.
+        let uses = |it: StorageReport| {
+            it.cell == cell || it.cell == into && it.cells.iter().any(|(at, _)| *at == cell)
+        };
+        if admin.storage(name)?.is_some_and(uses) {
+            admin.move_to_cell(name, into).map(|_| true)
+        } else {
+            Ok(false)
+        }
     };
     let mut has_moved = false;
     for listing in admin.list()?.into_iter().filter(|listing| seen.insert(listing.id)) {
         has_moved |= match move_one(listing.name.as_str()) {
             Err(Error::NotFound(_)) => false,
+            Err(error @ Error::Damaged(_)) => {
+                output::warn(&[format!("{} is copied as it is, and needs a repair: {error}", listing.name)]);
+                true
+            }
             moved => moved.with_context(|| {
                 format!("cannot move {}; run this again once that is mended", listing.name)
             })?,

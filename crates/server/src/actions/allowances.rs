@@ -14,6 +14,9 @@ use parking_lot::Mutex;
 use crate::keys::{Key, Records};
 use crate::limits::Limits;
 
+/// A scope that is over its limit can still give up its databases, of which this is enough for some 100,000.
+const RESERVE_FOR_DROPS: u64 = 16 << 20;
+
 /// The bytes of one scope's entries.
 #[derive(Clone, Copy, Default)]
 struct Used {
@@ -45,7 +48,8 @@ impl Allowances {
         let stored = if is_known { 0 } else { self.key(scope).get().await?.unwrap_or_default() };
         let mut all = self.used.lock();
         let used = all.entry(scope.clone()).or_insert(Used { stored, since: 0 });
-        if used.stored + used.since > limits.history_size {
+        let reserve = if action.verb == "drop" { RESERVE_FOR_DROPS } else { 0 };
+        if used.stored + used.since > limits.history_size.saturating_add(reserve) {
             return Err(Refusal::Invalid(format!(
                 "this scope's entries in the cluster's log are over its limit of {}, so nothing was done; raise \
                  --max-history-size",

@@ -56,7 +56,7 @@ fn records_keep_their_bytes() {
     check_tagged::<String>(ProtocolVersion::V5, "folder");
     check_tagged::<crate::catalog::Freed>(ProtocolVersion::V5, "unnamed");
     check_tagged::<u64>(ProtocolVersion::V5, "count");
-    check_tagged::<crate::caches::Cache>(ProtocolVersion::V6, "cache");
+    check_tagged::<crate::members::cache::Cache>(ProtocolVersion::V6, "cache");
     check_tagged::<crate::fullness::Samples>(ProtocolVersion::V5, "space");
     check_tagged::<crate::echoes::Echo>(ProtocolVersion::V5, "echo");
     check_tagged::<crate::seeding::Witnessed>(ProtocolVersion::V5, "witnessed");

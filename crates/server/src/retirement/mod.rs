@@ -15,6 +15,7 @@ use pagefold_history::Folder;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::storage::Retirement;
 use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED};
+use pagefold_store::space::LEFT_BY_COMMITS;
 use pagefold_store::{PackError, PackStore};
 
 use self::turn::Turn;
@@ -81,7 +82,7 @@ async fn carry_out(
             Err(cancelled(cell))
         }
         Retirement::Copy { cell, into } => {
-            copy(store_of(cell)?, store_of(into)?, turn).await.map_err(later)?;
+            copy(store_of(cell)?, store_of(into)?, turn).await?;
             // Once the two are one cell, nobody would look for checkpoints without them.
             Folder::complete_signposts(store, &[cell.into(), into.into()]).await.map_err(crate::refusal::of)
         }
@@ -186,13 +187,20 @@ async fn delete_all(store: &dyn PackStore, names: BTreeSet<String>) -> Result<()
     stream::iter(deletes).buffer_unordered(PARALLEL_COPIES).try_collect().await
 }
 
-async fn copy(from: &dyn PackStore, to: &dyn PackStore, turn: &Turn) -> Result<(), PackError> {
-    let present: BTreeSet<_> = to.list("").await?.into_iter().map(|it| it.name).collect();
-    let mut objects = from.list("").await?;
+async fn copy(from: &dyn PackStore, to: &dyn PackStore, turn: &Turn) -> Result<(), Refusal> {
+    let present: BTreeSet<_> = to.list("").await.map_err(later)?.into_iter().map(|it| it.name).collect();
+    let mut objects = from.list("").await.map_err(later)?;
     objects.retain(|it| {
         let is_about_bucket = ABOUT_THE_BUCKET.contains(&&*it.name) || it.name.starts_with(COPIED);
         !it.is_unfinished() && !is_about_bucket && !present.contains(&it.name)
     });
+    let bytes = objects.iter().map(|it| it.size).sum::<u64>() + LEFT_BY_COMMITS;
+    if to.measure_space(0).await.is_some_and(|space| space.for_layers() < bytes) {
+        let bytes = bytesize::ByteSize(bytes);
+        return Err(Refusal::Invalid(format!(
+            "the successor has too little room for the rest, which needs {bytes}"
+        )));
+    }
     let copy_one = async |name: String| match from.get(&name).await {
         Err(PackError::Missing(_)) => Ok(()),
         content => {
@@ -213,7 +221,7 @@ async fn copy(from: &dyn PackStore, to: &dyn PackStore, turn: &Turn) -> Result<(
     };
     let copies: Vec<_> = objects.into_iter().map(|object| copy_unless_over(object.name).boxed()).collect();
     stream::iter(copies).buffer_unordered(PARALLEL_COPIES).collect::<()>().await;
-    failure.into_inner().map_or(Ok(()), Err)
+    failure.into_inner().map(later).map_or(Ok(()), Err)
 }
 
 fn cancelled(cell: u16) -> Refusal {
