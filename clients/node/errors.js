@@ -3,6 +3,7 @@
 const Database = require("better-sqlite3");
 
 const SAVED = "PAGEFOLD_ALREADY_SAVED";
+const PARTLY_SAVED = "PAGEFOLD_PARTLY_SAVED";
 
 /** @param {string} message */
 const busy = (message) => new Database.SqliteError(message, "SQLITE_BUSY");
@@ -13,7 +14,7 @@ const busy = (message) => new Database.SqliteError(message, "SQLITE_BUSY");
  * @returns {string}
  */
 function codeOf(error) {
-  if (!error || error.code === SAVED) return "";
+  if (!error || error.code === SAVED || error.code === PARTLY_SAVED) return "";
   return String(error.code).startsWith("SQLITE_") ? error.code : codeOf(error.cause ?? error.driverError ?? error.original);
 }
 
@@ -27,4 +28,8 @@ const isBusy = (error) => codeOf(error).startsWith("SQLITE_BUSY");
 const afterCommit = (cause) =>
   codeOf(cause) ? Object.assign(new Error("the transaction is saved, but a statement after its commit has failed", { cause }), { code: SAVED }) : cause;
 
-module.exports = { afterCommit, busy, codeOf, isBusy };
+/** @param {unknown} cause */
+const partlySaved = (cause) =>
+  Object.assign(new Error("the function has committed a part of its work by itself, and the rest is not saved", { cause }), { code: PARTLY_SAVED });
+
+module.exports = { afterCommit, busy, codeOf, isBusy, partlySaved };

@@ -144,13 +144,17 @@ function waitOutsideSQLite(clients) {
   patient.add(clients);
   const { _query } = clients;
   clients._query = async function (db, query) {
-    if (isBehindFunction(db) && (!NO_WRITE.test(query.sql) || BEGINS_OR_COMMITS.test(query.sql))) {
-      const deadline = endOfWait(db);
-      while (isBehindFunction(db) && performance.now() < deadline) await nextEnd();
-    }
-    const send = () => _query.call(this, db, query);
-    if (db.inTransaction || NO_WRITE.test(query.sql) || holdersBeside(db).length === 0) return send();
-    return besideHolders(db, endOfWait(db), (briefly) => briefly(send), () => !db.inTransaction);
+    if (NO_WRITE.test(query.sql) && !BEGINS_OR_COMMITS.test(query.sql)) return _query.call(this, db, query);
+    /** @type {number | undefined} */
+    let deadline;
+    /** @param {(step: () => Promise<unknown>) => Promise<unknown>} briefly */
+    const send = async (briefly) => {
+      while (isBehindFunction(db) && performance.now() < (deadline ??= endOfWait(db))) await nextEnd();
+      return briefly(() => _query.call(this, db, query));
+    };
+    const isBesideOne = isBehindFunction(db) || holdersBeside(db).length > 0;
+    if (db.inTransaction || NO_WRITE.test(query.sql) || !isBesideOne) return send((step) => step());
+    return besideHolders(db, (deadline = endOfWait(db)), send, () => !db.inTransaction);
   };
 }
 

@@ -4,8 +4,8 @@
 const { setTimeout: sleep } = require("node:timers/promises");
 const { isAsyncFunction, isGeneratorFunction, isPromise } = require("node:util").types;
 const { NEEDS_LOCK, attempts, isInside, noteWrite, offerLock } = require("./attempt");
-const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, nextEnd, state, transactions } = require("./driver");
-const { busy, isBusy } = require("./errors");
+const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions } = require("./driver");
+const { busy, isBusy, partlySaved } = require("./errors");
 const { beginUnlessHindered, isHindered, pause } = require("./hindered");
 const { besideHolders } = require("./holders");
 const { waitOutsideSQLite } = require("./knex");
@@ -85,6 +85,7 @@ async function repeat(run, timeout, isRepeatable) {
     try {
       return await attempts.run(attempt, run, attempt);
     } catch (error) {
+      if (attempt.hasCommitted) throw isBusy(error) ? partlySaved(error) : error;
       if (attempt.hasEffects || !(attempt.needsLock || (isBusy(error) && performance.now() < deadline))) throw error;
     } finally {
       hasLock ||= attempt.needsLock;
@@ -97,6 +98,23 @@ async function repeat(run, timeout, isRepeatable) {
 }
 
 /**
+ * How often the connection has saved something. A local file does not say.
+ * @param {Database} db
+ * @returns {number | undefined}
+ */
+const commitsOf = (db) => (db.open && isPagefold(db) ? JSON.parse(String(db.pragma("pagefold_stats", { simple: true }))).commits : undefined);
+
+/**
+ * Ends a call that has failed. It may have sent COMMIT and BEGIN by itself.
+ * @param {Database} db
+ * @param {Attempt} attempt
+ */
+function rollBack(db, attempt) {
+  if (db.inTransaction) db.exec("ROLLBACK");
+  attempt.hasCommitted = attempt.wasCalled && commitsOf(db) !== attempt.commits;
+}
+
+/**
  * Calls the function, whose transaction has begun.
  * @param {Database} db
  * @param {() => any} work
@@ -104,7 +122,7 @@ async function repeat(run, timeout, isRepeatable) {
  */
 function call(db, work, attempt) {
   Object.assign(transactions().get(db) ?? {}, { attempt });
-  Object.assign(attempt, { db, wasCalled: true, isOnStack: true, hasEffects: !attempt.isRepeatable });
+  Object.assign(attempt, { db, commits: commitsOf(db), wasCalled: true, isOnStack: true, hasEffects: !attempt.isRepeatable });
   if (!attempt.isRepeatable) offerLock(db, true);
   try {
     return work();
@@ -137,10 +155,12 @@ async function atOnce(db, work, attempt, briefly) {
     enclosed.delete(db);
     db.exec("COMMIT");
     return result;
+  } catch (error) {
+    enclosed.delete(db);
+    rollBack(db, attempt);
+    throw error;
   } finally {
     attempt.db = undefined;
-    enclosed.delete(db);
-    if (db.inTransaction) db.exec("ROLLBACK");
   }
 }
 
@@ -166,13 +186,12 @@ async function inKnex(knex, work, attempt) {
   };
   try {
     return await besideHolders(connection, attempt.deadline, (it) => knex.transaction(container(it), { connection }), () => !attempt.wasCalled);
+  } catch (error) {
+    // On a local file Knex sends no ROLLBACK after a COMMIT that has failed.
+    rollBack(connection, attempt);
+    throw error;
   } finally {
-    try {
-      // On a local file Knex sends none after a COMMIT that has failed.
-      if (connection.inTransaction) connection.exec("ROLLBACK");
-    } finally {
-      await knex.client.releaseConnection(connection);
-    }
+    await knex.client.releaseConnection(connection);
   }
 }
 

@@ -5,6 +5,7 @@ Python begins a transaction only at its first write, so what was read before wou
 
 import re
 import sqlite3
+from contextlib import closing
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -37,6 +38,8 @@ _transactions: dict[sqlite3.Connection, _Transaction] = {}
 
 def _prepare(db: sqlite3.Connection, sql: str) -> str:
     _attempt.check_open(db)
+    if (attempt := _attempt.current()) and attempt.db is db and db.in_transaction and _changes_foreign_keys(db, sql):
+        raise sqlite3.ProgrammingError("foreign_keys can't change in a transaction's function; set it in a `connect` listener")
     if transaction := _transactions.get(db):
         if transaction.is_early and _SETS_FOREIGN_KEYS.match(sql):
             # SQLite ignores it in a transaction. On a local file all before it would be saved by now.
@@ -50,6 +53,14 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
                 _locking.ask(db, "PRAGMA schema_version")
         transaction.is_early = transaction.is_early and not _BEGINS_ON_A_FILE.match(sql)
     return _attempt.prepare(db, sql)
+
+
+def _changes_foreign_keys(db: sqlite3.Connection, sql: str) -> bool:
+    if not (setting := _SETS_FOREIGN_KEYS.match(sql)):
+        return False
+    with closing(sqlite3.connect(":memory:")) as scratch:
+        scratch.execute("PRAGMA foreign_keys" + sql[setting.end() - 1 :])
+        return _locking.ask(scratch, "PRAGMA foreign_keys") != _locking.ask(db, "PRAGMA foreign_keys")
 
 
 def _commit(db: sqlite3.Connection) -> None:

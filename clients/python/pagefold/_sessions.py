@@ -34,11 +34,11 @@ class _Guard:
 
     EVENTS = ("transient_to_pending", "detached_to_persistent", "before_flush")
     # No event tells the first from a cascade, and the others have none.
-    METHODS = ("add", "bulk_save_objects", "bulk_insert_mappings")
+    METHODS = ("add", "bulk_save_objects", "bulk_insert_mappings", "merge", "merge_all")
 
     def __init__(self, session: Session, attempt: _attempt.Attempt) -> None:
         self._session, self._attempt = session, attempt
-        self._plain = {name: getattr(session, name) for name in self.METHODS}
+        self._plain = {name: getattr(session, name) for name in self.METHODS if hasattr(session, name)}
         self._referred_to: list[Any] = []
 
     def transient_to_pending(self, _: Session, instance: Any) -> None:
@@ -94,6 +94,25 @@ class _Guard:
             _attempt.note_effects()
         self._plain["bulk_insert_mappings"](mapper, mappings, return_defaults, *more, **options)
 
+    def merge(self, instance: Any, **options: Any) -> Any:
+        self._refuse_if_stored(instance)
+        return self._plain["merge"](instance, **options)
+
+    def merge_all(self, instances: Iterable[Any], **options: Any) -> Any:
+        for instance in (instances := list(instances)):
+            self._refuse_if_stored(instance)
+        return self._plain["merge_all"](instances, **options)
+
+    def _refuse_if_stored(self, instance: Any) -> None:
+        """`merge` copies all its values over the row's, and those of its relations. Another database's are meant for that."""
+        if (state := inspect(instance, raiseerr=False)) is None:
+            return
+        for it in [state, *(related for _, _, related, _ in state.mapper.cascade_iterator("merge", state))]:
+            if not it.has_identity or it.session is self._session:
+                continue
+            if not it.session or it.session.get_bind(it.mapper).engine.url == self._session.get_bind(it.mapper).engine.url:
+                _refuse(it.object)
+
     def _refuse_if_changed(self, instance: object) -> None:
         if self._session.is_modified(instance, include_collections=False):
             _refuse(instance)
@@ -106,7 +125,7 @@ def refusing_older(session: Session, attempt: _attempt.Attempt) -> Iterator[None
         for name in guard.EVENTS:
             event.listen(session, name, listener := getattr(guard, name))
             stack.callback(event.remove, session, name, listener)
-        for name in guard.METHODS:
+        for name in filter(lambda it: hasattr(session, it), guard.METHODS):
             setattr(session, name, getattr(guard, name))
             stack.callback(delattr, session, name)
         yield

@@ -1,5 +1,6 @@
 """Pagefold for SQLAlchemy: the dialect `sqlite+pagefold:///NAME`, `transaction`, and a middleware for WSGI."""
 
+import functools
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, nullcontext
@@ -56,11 +57,38 @@ def transaction(source: Any, work: Callable[[Any], _T], *, timeout: float = 30.0
 
 def _call(attempt: _attempt.Attempt, work: Callable[[Any], _T], given: Session | Connection) -> _T:
     """SQLAlchemy's block ends in silence if the function has caught an error that rolled the transaction back."""
-    result = attempt.call(lambda: work(given))
+    with _failing_if_closed(given):
+        result = attempt.call(lambda: work(given))
     # There is none if the function has itself asked for a commit or a rollback.
     if (begun := given.get_transaction()) and not (begun.is_active and (attempt.db is None or attempt.db.in_transaction)):
         raise InvalidRequestError(_attempt.ROLLED_BACK) from getattr(begun, "_rollback_exception", None)
     return result
+
+
+@contextmanager
+def _failing_if_closed(given: Session | Connection) -> Iterator[None]:
+    """A helper's `with Session():` can get the function's own session, and closing that rolls back in silence."""
+    plain = {name: getattr(given, name) for name in ("close", "reset", "invalidate") if hasattr(given, name)}
+    if isinstance(given, Connection):
+        # SQLAlchemy calls it after an error, and the commit then fails.
+        del plain["invalidate"]
+    own = {name: vars(given)[name] for name in plain if name in vars(given)}
+    was_closed = False
+
+    def close(name: str) -> None:
+        nonlocal was_closed
+        was_closed |= given.in_transaction()
+        plain[name]()
+
+    vars(given).update({name: functools.partial(close, name) for name in plain})
+    try:
+        yield
+    finally:
+        for name in plain:
+            del vars(given)[name]
+        vars(given).update(own)
+    if was_closed:
+        raise InvalidRequestError(f"the function has closed its {type(given).__name__}, so nothing is saved")
 
 
 def _begin(attempt: _attempt.Attempt, connection: Connection) -> None:

@@ -164,3 +164,27 @@ fn it_says_when_the_cluster_is_out_and_recovers() {
     pagefold.open("shop").run("CREATE TABLE t(a)");
     browse(&pagefold, "health outage");
 }
+
+#[test]
+fn it_says_which_versions_it_has_not_searched() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run(
+        "CREATE TABLE users(id INTEGER PRIMARY KEY, mail); INSERT INTO users VALUES (1, 'ann'), (2, 'bob');
+         DELETE FROM users WHERE id = 1;
+         BEGIN; DROP TABLE users; CREATE TABLE users(id, mail PRIMARY KEY); COMMIT;
+         INSERT INTO users VALUES (3, 'ann')",
+    );
+    browse(&pagefold, "rekeyed");
+}
+
+#[test]
+fn a_link_outlasts_a_restore_and_shows_no_later_database_of_its_name() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(a); INSERT INTO t VALUES ('guest')");
+    browse(&pagefold, "bookmark");
+    run(&pagefold, "restore shop --at 1");
+    browse(&pagefold, "same");
+    run(&pagefold, "drop shop");
+    pagefold.open("shop").run("CREATE TABLE t(a); INSERT INTO t VALUES ('stranger')");
+    browse(&pagefold, "remade");
+}

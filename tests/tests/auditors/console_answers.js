@@ -82,6 +82,21 @@ function stepsOn(page, session) {
       while (!(await texts(".title"))[0].includes("Versions 2 to 2"));
       assert.match((await texts("main"))[0], /expired/);
     },
+    async rekeyed() {
+      await open("db=shop&view=row&table=users&key=ann", "Versions up to 3 were not searched");
+      await click("Open the table as it was");
+      await see("bob");
+    },
+    async bookmark() {
+      await open("db=shop", "rows 1 to 1");
+      fs.writeFileSync("link", new URL(page.url()).hash.slice(1));
+    },
+    same: () => open(fs.readFileSync("link", "utf8"), "guest"),
+    async remade() {
+      await open(fs.readFileSync("link", "utf8"), "another database");
+      await click("Open the latest version");
+      await see("stranger");
+    },
     async health() {
       await open("view=cluster", "Busiest databases");
       await page.$eval("[type=search]", (filter) => filter.focus());

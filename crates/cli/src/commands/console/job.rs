@@ -12,7 +12,7 @@ use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::questions::Question;
+use super::questions::{Question, ensure_same};
 use crate::commands::{blame as blame_command, diff as diff_command};
 use crate::options::{admin, parse_moment};
 use crate::read_only;
@@ -39,6 +39,7 @@ pub enum Job {
     /// The same, with a header, every row, and whole values, for saving.
     AllRows {
         database: Name,
+        id: Option<String>,
         version: Version,
         sql: String,
     },
@@ -73,7 +74,10 @@ impl Job {
         let inspect = || anyhow::Ok(admin()?.inspect(self.database().as_str())?);
         match &self {
             Self::Query { database, version, sql } => query(&open(database, *version)?, sql),
-            Self::AllRows { database, version, sql } => all_rows(&open(database, *version)?, sql),
+            Self::AllRows { database, id, version, sql } => {
+                ensure_same(&inspect()?, id.as_deref())?;
+                all_rows(&open(database, *version)?, sql)
+            }
             Self::Diff { from, to, table, .. } => {
                 let diff = Diff::open(inspect()?, parse_moment(from)?, At::Version(*to), table.as_deref())?;
                 differences(diff, if table.is_some() { MOST_ROWS } else { ROWS_OF_EACH_TABLE })
@@ -169,7 +173,7 @@ fn differences(mut diff: Diff, most_rows: usize) -> anyhow::Result<Value> {
     Ok(json!({"from": from, "to": to, "schema": diff_command::schema(&diff), "tables": tables}))
 }
 
-fn changes(Blame { changes, .. }: Blame) -> Value {
+fn changes(Blame { changes, has_text_twin, unsearched, .. }: Blame) -> Value {
     let mut columns = Vec::new();
     for name in changes.iter().flat_map(|change| &change.row).flat_map(|(table, _)| table.column_names()) {
         if !columns.contains(&name) {
@@ -187,13 +191,21 @@ fn changes(Blame { changes, .. }: Blame) -> Value {
             (None, _) => "insert",
             _ => "update",
         });
+        entry["follows_gap"] = change.follows_gap.into();
         entry["cells"] = columns
             .iter()
             .map(|name| cells.pair(before.and_then(|it| it.value(name)), change.value(name)))
             .collect();
         entry
     });
-    json!({"entries": Value::from_iter(entries), "columns": columns, "next": changes.get(shown).map(|it| it.commit.entry.version)})
+    let next = changes.get(shown).map(|it| it.commit.entry.version);
+    json!({
+        "entries": Value::from_iter(entries),
+        "columns": columns,
+        "next": next,
+        "has_text_twin": has_text_twin,
+        "unsearched": unsearched.filter(|_| next.is_none()).map(|(version, key)| json!({"version": version, "key": key})),
+    })
 }
 
 /// Makes the cells of one answer.

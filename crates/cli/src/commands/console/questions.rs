@@ -27,6 +27,7 @@ pub enum Question {
     /// A database, and the commit that a version or a time means.
     Moment {
         database: Name,
+        id: Option<String>,
         at: String,
     },
     Timeline {
@@ -60,8 +61,10 @@ impl Question {
                 .into_iter()
                 .map(|it| json!({"name": it.name, "created": output::time(it.created)}))
                 .collect(),
-            Self::Moment { database, at } => {
-                moment(inspect(database)?, parse_moment_by(&at, || Ok(admin.present()?.date))?)?
+            Self::Moment { database, id, at } => {
+                let inspector = inspect(database)?;
+                ensure_same(&inspector, id.as_deref())?;
+                moment(inspector, parse_moment_by(&at, || Ok(admin.present()?.date))?)?
             }
             Self::Timeline { database, since, until } => timeline(inspect(database)?, since, until)?,
             Self::Commits { database, newest } => {
@@ -96,6 +99,17 @@ impl Question {
     }
 }
 
+/// A link has its database's id, since a name can be dropped and made again.
+pub fn ensure_same(inspector: &Inspector, id: Option<&str>) -> anyhow::Result<()> {
+    let listing = &inspector.info().listing;
+    anyhow::ensure!(
+        id.is_none_or(|id| id == listing.id.to_string()),
+        "this link is to another database than the one that is now called {}",
+        listing.name
+    );
+    Ok(())
+}
+
 fn moment(mut inspector: Inspector, at: At) -> anyhow::Result<Value> {
     let (version, info) = (inspector.locate(at)?.version, inspector.info().clone());
     let previous = match version.0.checked_sub(1).map(Version).filter(|previous| *previous >= info.oldest) {
@@ -107,6 +121,7 @@ fn moment(mut inspector: Inspector, at: At) -> anyhow::Result<Value> {
     };
     Ok(json!({
         "commit": output::commit(&inspector.commit(version)?, inspector.last_recovered()?),
+        "id": info.listing.id.to_string(),
         "previous": previous,
         "head": info.head.version.max(version),
         "oldest": info.oldest,

@@ -30,13 +30,13 @@ export async function databaseView(fields) {
   const number = (name) => (fields.has(name) ? Number(fields.get(name)) : null);
   const view = tabs.has(fields.get("view")) ? fields.get("view") : "tables";
   const [moment, bars, from] = await Promise.all([
-    ask("moment", { database, at: fields.get("at") ?? "now" }),
+    ask("moment", { database, id: fields.get("id"), at: fields.get("at") ?? "now" }),
     ask("timeline", { database, since: number("since"), until: number("until") }),
     view === "compare" && fields.has("from") && ask("moment", { database, at: fields.get("from") }).catch(() => null),
   ]);
   const { version } = moment.commit;
   // A link must show a colleague the same version, however much has been committed since.
-  history.replaceState(null, "", changed({ at: version }));
+  history.replaceState(null, "", changed({ id: moment.id, at: version }));
 
   const marks = { at: microseconds(moment.commit.time), ...(from && { from: microseconds(from.commit.time) }) };
   const tab = ([name, [text]]) => h("a", { href: changed({ ...LOCAL, view: name }), "aria-current": name === view && "page" }, text);
@@ -50,14 +50,14 @@ export async function databaseView(fields) {
 
 const momentInput = (name, value) => h("input", { name, value, size: 26, required: true, placeholder: "version, or 2027-01-04T09:00:00Z" });
 
-function momentBar(database, { commit: { version }, previous, head }) {
+function momentBar(database, { id, commit: { version }, previous, head }) {
   const at = (target) => ({ at: target, older: null });
   // A form that fails would put its answer in the page's place, so the version is asked for first.
   const trouble = h("div");
   const onsubmit = (event) => {
     event.preventDefault();
     trouble.replaceChildren();
-    ask("moment", { database, at: String(version) }).then(() => download.submit(), (error) => trouble.append(failure(error)));
+    ask("moment", { database, id, at: String(version) }).then(() => download.submit(), (error) => trouble.append(failure(error)));
   };
   const download = h("form", { method: "post", action: "export", onsubmit }, trouble,
     Object.entries({ database, version, token: token.get() }).map(([name, value]) => h("input", { type: "hidden", name, value })),
@@ -94,8 +94,8 @@ function comparedCell({ differs, old: before, new: after }, change) {
   return changedCell(before, after);
 }
 
-function tablesTab({ database, version, fields, number }) {
-  const query = (sql, job = "query") => run(job, { database, version, sql });
+function tablesTab({ database, version, moment: { id }, fields, number }) {
+  const query = (sql, job = "query") => run(job, { database, id, version, sql });
   const view = { sort: Math.trunc(number("sort")) || 0, find: fields.get("find") ?? "" };
   const listing = `SELECT name FROM pragma_table_list WHERE name NOT IN ('sqlite_schema', 'sqlite_temp_schema')
     ORDER BY type = 'shadow' OR name GLOB 'sqlite_*', name`;
@@ -145,13 +145,13 @@ async function rowsCard(query, name, view, offset) {
     rows.length || view.find ? table([isStored && "", columnHeadings(columns)], rows, options) : message("There are no rows."));
 }
 
-function sqlTab({ database, version, fields }) {
+function sqlTab({ database, version, moment: { id }, fields }) {
   const sql = fields.get("sql");
   const onkeydown = (event) => event.key === "Enter" && (event.ctrlKey || event.metaKey) && event.target.form.requestSubmit();
   const editor = h("textarea", { name: "sql", rows: 4, spellcheck: "false", required: true, "aria-label": "SQL", placeholder: "SELECT * FROM sqlite_schema", onkeydown }, sql);
   const result = ({ columns, rows, has_more }) => card(
     row(quiet(has_more ? `The first ${plural(rows.length, "row")}. Only these are sorted and filtered here; use ORDER BY and WHERE for all.` : plural(rows.length, "row"))),
-    table(columnHeadings(columns), rows.map((cells) => h("tr", null, cells.map(cell))), { name: "rows", csv: () => run("all_rows", { database, version, sql }).then(csv) }));
+    table(columnHeadings(columns), rows.map((cells) => h("tr", null, cells.map(cell))), { name: "rows", csv: () => run("all_rows", { database, id, version, sql }).then(csv) }));
   return [
     card(form((fields) => go({ sql: fields.get("sql") }), editor, h("button.primary", null, "Run"), quiet(`Read-only, at version ${count(version)}. Ctrl+Enter runs it too.`))),
     sql && later(run("query", { database, version, sql }).then(result)),
@@ -204,11 +204,15 @@ function rowTab({ database, fields, number }) {
   const keyInput = (part) => h("input", { name: "key", value: part, size: 16, "aria-label": "Part of the key" });
   const keyInputs = h("label", null, "Key", (key.length ? key : [""]).map(keyInput));
   const line = (it) =>
-    h(`tr.${it.change}`, null, slim(changeBadge(it.change)), commitCell(it.version), slim(time(it.time)), td(subject(it)), td(orDash(it.note)),
+    h(`tr.${it.change}`, null, slim(changeBadge(it.change), it.follows_gap && quiet(" in or just after a lost interval")), commitCell(it.version), slim(time(it.time)), td(subject(it)), td(orDash(it.note)),
       it.cells.map((pair) => comparedCell(pair, it.change)));
-  const result = ({ columns, entries, next }) => card(
+  const result = ({ columns, entries, next, unsearched, has_text_twin }) => card(
     row(h("h2", null, `${name} ${key.join(", ")}`), quiet(`${plural(entries.length, "change")}, newest first`), spacer(),
       fields.has("older") && button({ older: null }, "Newest"), next !== null && button({ older: next }, "Older")),
+    has_text_twin && message(`${name} also has a row with that key as text. Name it in quotes, as in '7'.`),
+    unsearched && h("p.message", null,
+      `Versions up to ${count(unsearched.version)} were not searched, since the key of ${name} was (${unsearched.key}). `,
+      link({ ...LOCAL, view: "tables", table: name, at: unsearched.version }, "Open the table as it was")),
     table(["Change", "Version", "Time (UTC)", "Who", "Note", columnHeadings(columns)], entries.map(line)));
   return [
     card(form(submit,

@@ -29,7 +29,7 @@ async function show() {
 
 function explain(error, fields) {
   const newest = h("a", { href: `#${new URLSearchParams({ db: fields.get("db") })}` }, "Open the latest version");
-  return [failure(error), fields.has("at") && newest];
+  return [failure(error), (fields.has("at") || fields.has("id")) && newest];
 }
 
 function tokenForm(error) {
