@@ -50,10 +50,10 @@ impl From<StatusResponse> for Size {
 }
 
 /// What a member tells Prometheus.
-pub struct Metrics(String);
+pub struct Metrics(pub(super) String);
 
 impl Metrics {
-    /// The value of a series that has no labels.
+    /// The value of a series, whose name includes any labels.
     pub fn get(&self, name: &str) -> Option<f64> {
         self.0.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
     }

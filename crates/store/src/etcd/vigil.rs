@@ -1,7 +1,8 @@
 //! Telling that a group has run without a break, and so can't have been put back from a copy.
 //!
-//! Nothing that etcd stores can show that, since a copy has the same. A connection that still answers does. One to a proxy
-//! may outlast the members, so there the group must have had no election either.
+//! Nothing that etcd stores can show that, since a copy has the same. A connection must still answer. That may end at a proxy
+//! which outlasts the members, whatever its address. So the group must have had no election either, or the member's metrics must
+//! show that it is still the same process.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +14,9 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::channel::Channel;
+use super::member::Metrics;
 use super::tls::Credentials;
-use super::wire::{MemberListRequest, StatusRequest};
+use super::wire::StatusRequest;
 use crate::StoreError;
 
 const TO_CONNECT: Duration = Duration::from_millis(1500);
@@ -37,40 +39,77 @@ struct Watch {
 #[derive(Clone)]
 struct Connection {
     channel: Arc<Channel>,
-    /// The term in which it was made, unless its address is a member's own.
-    term: Option<u64>,
+    /// The last answer that is known to have come with no break before it.
+    last: Arc<Mutex<Progress>>,
+    /// The process that first answered, if it told its start.
+    process: Option<Process>,
+}
+
+/// How far one member has come.
+#[derive(Clone, Copy)]
+struct Progress {
+    member: u64,
+    term: u64,
+    index: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Process {
+    member: u64,
+    started: f64,
+}
+
+impl Progress {
+    /// No group starts without an election. One that is made from a snapshot counts its terms and its entries anew.
+    fn goes_on_from(self, earlier: Self) -> bool {
+        self.term == earlier.term && (self.member != earlier.member || self.index >= earlier.index)
+    }
+}
+
+impl Process {
+    /// `None` unless the metrics at that address are this member's own, and not a proxy's.
+    async fn of(member: u64, channel: &Channel, limit: Duration) -> Option<Self> {
+        let metrics = Metrics(timeout(limit, channel.metrics()).await.ok()?.ok()?);
+        metrics.get(&format!("etcd_server_id{{server_id=\"{member:x}\"}}"))?;
+        Some(Self { member, started: metrics.get("process_start_time_seconds")? })
+    }
 }
 
 impl Connection {
     async fn make(channel: Arc<Channel>) -> Option<Self> {
-        let term = leaders_term(&channel, TO_CONNECT).await?;
-        let members = timeout(TO_CONNECT, channel.call(&MemberListRequest {})).await.ok()?.ok()?.members;
-        // etcd's own proxy lists itself as a member, with no id.
-        let mut urls = members.iter().filter(|it| it.id != 0).flat_map(|it| &it.client_urls);
-        let is_direct = urls.any(|url| url.split_once("://").is_some_and(|(_, it)| it == channel.address));
-        Some(Self { channel, term: (!is_direct).then_some(term) })
+        let first = progress(&channel, TO_CONNECT).await?;
+        let process = Process::of(first.member, &channel, TO_CONNECT).await;
+        Some(Self { channel, last: Arc::new(first.into()), process })
     }
 
     async fn stands(&self, limit: Duration) -> bool {
-        leaders_term(&self.channel, limit).await.is_some_and(|now| self.term.is_none_or(|term| term == now))
+        let last = *self.last.lock();
+        let Some(now) = progress(&self.channel, limit).await else { return false };
+        let stands = now.goes_on_from(last)
+            || self.process.is_some() && Process::of(now.member, &self.channel, limit).await == self.process;
+        if stands {
+            *self.last.lock() = now;
+        }
+        stands
     }
 }
 
-/// The term, if a member names a leader over the first connection that was made to it. One that has none may have been left
+/// `None` unless a member names a leader over the first connection that was made to it. One that has none may have been left
 /// behind when the others were put back.
-async fn leaders_term(channel: &Channel, limit: Duration) -> Option<u64> {
-    let term = async {
+async fn progress(channel: &Channel, limit: Duration) -> Option<Progress> {
+    let progress = async {
         while let Ok(status) = channel.call(&StatusRequest {}).await
             && channel.connections_made() == 1
         {
             if status.leader != 0 {
-                return Some(status.raft_term);
+                let member = status.header?.member_id;
+                return Some(Progress { member, term: status.raft_term, index: status.raft_index });
             }
             sleep(ASK_EVERY).await;
         }
         None
     };
-    timeout(limit, term).await.ok()?
+    timeout(limit, progress).await.ok()?
 }
 
 impl Watch {

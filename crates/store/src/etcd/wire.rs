@@ -162,6 +162,8 @@ pub struct StatusResponse {
     pub db_size: u64,
     #[prost(uint64, tag = 4)]
     pub leader: u64,
+    #[prost(uint64, tag = 5)]
+    pub raft_index: u64,
     #[prost(uint64, tag = 6)]
     pub raft_term: u64,
     #[prost(string, repeated, tag = 8)]
