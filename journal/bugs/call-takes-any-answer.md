@@ -10,4 +10,4 @@
 
 **Test.** `only_an_answer_from_the_old_cluster_itself_shows_that_it_has_stopped`.
 
-**Cost.** The ids in a call can still be read on the way. A server of 5645dc8 signs nothing, and is believed as before.
+**Cost.** The ids in a call could still be read on the way, [until calls got TLS after all](recovery-calls-in-clear-text.md). A server of 5645dc8 signs nothing, and is believed as before.

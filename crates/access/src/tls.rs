@@ -3,6 +3,8 @@
 //! Both ends share one socket among threads, with one reading while others write. So a [`Session`] only
 //! turns bytes into bytes, and its lock is never held while anyone waits for the network.
 
+pub mod unverified;
+
 use std::io::{self, BufRead, Write};
 use std::net::TcpStream;
 use std::path::Path;
@@ -13,7 +15,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+use rustls::{ClientConfig, ClientConnection, Connection, ConnectionCommon, ServerConfig, ServerConnection};
 
 use crate::Authorities;
 
@@ -72,10 +74,20 @@ impl Trust {
 
     /// Starts to shake hands with the server at `host:port`.
     pub fn connect(&self, address: &str) -> io::Result<Session> {
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        let name = server_name(address)?;
         Ok(Session::new(ClientConnection::new(self.0.clone(), name).map_err(io::Error::other)?.into()))
     }
+}
+
+/// The host in `host:port`.
+pub fn server_name(address: &str) -> io::Result<ServerName<'static>> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    ServerName::try_from(host.to_owned()).map_err(io::Error::other)
+}
+
+/// Bytes that only the two ends of one connection have (RFC 9266). A proof that covers them is of no use on another.
+pub fn binding<Side>(connection: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
+    connection.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None).map_err(io::Error::other)
 }
 
 /// Reports a signal as a timeout. rustls would otherwise read again by itself, for as long as a timer keeps firing.
@@ -123,6 +135,14 @@ impl Session {
         // Its callers take all that it has after every call, and bound that themselves.
         connection.set_buffer_limit(None);
         Self(connection)
+    }
+
+    /// Its [`binding`], once the handshake is done.
+    pub fn binding(&self) -> io::Result<[u8; 32]> {
+        match &self.0 {
+            Connection::Client(client) => binding(client),
+            Connection::Server(server) => binding(server),
+        }
     }
 
     /// The bytes to send for `plain`, after any that TLS has to send of its own.

@@ -195,6 +195,11 @@ impl Decoder {
         Ok(self.greeted || self.greeting()?)
     }
 
+    /// All that has arrived, unless it began with a greeting.
+    pub fn ungreeted(&self) -> &[u8] {
+        if self.greeted { &[] } else { &self.buffer[..self.end] }
+    }
+
     /// The newest version that both sides speak. It is known once a frame has been returned.
     pub fn version(&self) -> Option<ProtocolVersion> {
         self.version

@@ -1,8 +1,11 @@
 //! A *contact* says how to reach one server. Each leaves its own in the pack store, and whoever reads it may *call* it.
 //!
-//! A call is [`CALLING`], a `u16` of ids, the ids, and a keyed hash of them, with no TLS. The answer is one of four words,
+//! A call is [`CALLING`], a `u16` of ids, the ids, and a keyed hash of them. The answer is one of four words,
 //! after its [`signature`] if the secret was right. Two clusters need share no key or certificate, only the pack store.
 //! A [`Question`] has [`ASKING`] in place of the count, and four numbers in place of the ids.
+//!
+//! A server that has TLS is called over that, with the secret [`bound`] to the connection. An empty call comes first, so that no id
+//! is sent until the answer has shown who listens.
 
 use std::io;
 use std::net::SocketAddr;
@@ -11,13 +14,15 @@ use std::os::unix::net::{self as unix, UnixDatagram};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagefold_access::tls::{self, unverified};
 use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::recovery::if_sent;
 use pagefold_store::{PackError, PackStore};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, timeout_at};
+use tokio_rustls::TlsConnector;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::groups::Group;
@@ -56,6 +61,9 @@ pub struct Contact {
     /// Whether it signs its answers, as version 5 does not.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "if_sent")]
     signs: Option<bool>,
+    /// Whether it takes calls over TLS, as version 5 does not.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "if_sent")]
+    has_tls: Option<bool>,
 }
 
 /// What a server has just noted in its commit store, so that others can tell whether they have the same store.
@@ -87,8 +95,16 @@ pub enum Outcome {
 }
 
 impl Contact {
-    pub fn new(address: String, secret: Secret, run: u64) -> Self {
-        Self { host: host_name(), address, secret, run, network: network(), signs: Some(true) }
+    pub fn new(address: String, secret: Secret, run: u64, has_tls: bool) -> Self {
+        Self {
+            host: host_name(),
+            address,
+            secret,
+            run,
+            network: network(),
+            signs: Some(true),
+            has_tls: Some(has_tls),
+        }
     }
 
     /// Where those of a group's server pool are.
@@ -170,17 +186,38 @@ impl Contact {
     }
 
     async fn converse(&self, mut socket: TcpStream, count: u16, numbers: &[u64]) -> io::Result<Outcome> {
+        if self.has_tls != Some(true) {
+            return self.exchange(&mut socket, &self.secret, count, numbers).await;
+        }
+        socket.set_nodelay(true)?;
+        let name = tls::server_name(&self.address)?;
+        let mut socket = TlsConnector::from(unverified::client()).connect(name, socket).await?;
+        let secret = bound(&self.secret, tls::binding(socket.get_ref().1)?);
+        match self.exchange(&mut socket, &secret, 0, &[]).await? {
+            Outcome::Done if count > 0 => self.exchange(&mut socket, &secret, count, numbers).await,
+            outcome => Ok(outcome),
+        }
+    }
+
+    async fn exchange(
+        &self,
+        socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        secret: &Secret,
+        count: u16,
+        numbers: &[u64],
+    ) -> io::Result<Outcome> {
         let body: Vec<_> = numbers.iter().flat_map(|it| it.to_be_bytes()).collect();
-        let (count, proof) = (count.to_be_bytes(), blake3::keyed_hash(&self.secret, &body));
+        let (count, proof) = (count.to_be_bytes(), blake3::keyed_hash(secret, &body));
         socket.write_all(&[&[CALLING][..], &count, &body, proof.as_bytes()].concat()).await?;
+        socket.flush().await?;
         let (mut socket, mut answer) = (socket.take(LONGEST_ANSWER), Vec::new());
         while socket.read_buf(&mut answer).await? > 0 && !answer.ends_with(FAILED) {
             let says = |word: &[u8]| {
                 answer.strip_suffix(word).is_some_and(|rest| {
                     self.signs.is_none()
-                        || rest.last_chunk().is_some_and(|it: &[u8; blake3::OUT_LEN]| {
-                            signature(&self.secret, proof, word) == *it
-                        })
+                        || rest
+                            .last_chunk()
+                            .is_some_and(|it: &[u8; blake3::OUT_LEN]| signature(secret, proof, word) == *it)
                 })
             };
             if says(DONE) {
@@ -199,6 +236,11 @@ impl Contact {
     pub async fn probe(&self) -> (&Self, Outcome) {
         (self, self.call(&[], TO_ANSWER_A_PROBE).await)
     }
+}
+
+/// The secret for one TLS connection, so that nobody in between can pass a call or its answer on.
+pub fn bound(secret: &Secret, binding: [u8; 32]) -> Secret {
+    blake3::derive_key("pagefold call over TLS", &[*secret, binding].concat())
 }
 
 /// Shows that a word answers the call with this `proof`, and comes from a server that has the secret.

@@ -167,7 +167,8 @@ async fn insist_on_tls(socket: &mut TcpStream, node: &Node) -> io::Result<()> {
         return Ok(());
     }
     look_for_watcher(first, node);
-    let answer = if first == [CALLING] { node.take_call(socket).await? } else { frame::WANTS_TLS.into() };
+    let answer =
+        if first == [CALLING] { node.take_call(socket, None).await? } else { frame::WANTS_TLS.into() };
     socket.write_all(&answer).await?;
     // Closing with bytes unread would reset the connection, and the client might never see why.
     tokio::io::copy(&mut socket.take(UNAUTHENTICATED_BUFFER as u64), &mut tokio::io::sink()).await?;
@@ -210,13 +211,43 @@ impl Inbox<'_> {
         mut unauthenticated_peer: Option<UnauthenticatedPeer>,
         node: &Node,
     ) -> io::Result<()> {
+        let served = self.serve_client(&mut unauthenticated_peer, node).await;
+        if self.decoder.ungreeted().first() != Some(&CALLING) {
+            return served;
+        }
+        let calls = as_unauthenticated(&mut unauthenticated_peer, self.take_calls_over_tls(node));
+        timeout(UNAUTHENTICATED_STAY, calls).await?
+    }
+
+    /// An empty call, by which the caller learns who has answered, and then at most one more.
+    async fn take_calls_over_tls(&mut self, node: &Node) -> io::Result<()> {
+        let (binding, mut start, mut calls) = (self.outbox.binding()?, 0, 0);
+        while calls < 2 {
+            let mut rest = &self.decoder.ungreeted()[start..];
+            match node.take_call(&mut rest, Some(binding)).await {
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => self.fill().await?,
+                answer => {
+                    self.outbox.send(&answer?);
+                    (start, calls) = (self.decoder.ungreeted().len() - rest.len(), calls + 1);
+                }
+            }
+        }
+        // The caller closes the connection once it has the answer.
+        self.socket.read_u8().await.map(drop)
+    }
+
+    async fn serve_client(
+        &mut self,
+        unauthenticated_peer: &mut Option<UnauthenticatedPeer>,
+        node: &Node,
+    ) -> io::Result<()> {
         let introduction = async {
             if self.ciphertext.is_none() {
                 let mut first = [0];
                 self.socket.peek(&mut first).await?;
                 look_for_watcher(first, node);
                 if first == [CALLING] {
-                    self.outbox.send(&node.take_call(&mut self.socket).await?);
+                    self.outbox.send(&node.take_call(&mut self.socket, None).await?);
                     // The caller closes the connection once it has the answer.
                     self.socket.read_u8().await?;
                     return Err(io::Error::other("a call has too many bytes"));
@@ -224,8 +255,8 @@ impl Inbox<'_> {
             }
             self.await_grant().await
         };
-        as_unauthenticated(&mut unauthenticated_peer, introduction).await?;
-        drop(unauthenticated_peer);
+        as_unauthenticated(unauthenticated_peer, introduction).await?;
+        *unauthenticated_peer = None;
         loop {
             let end_of_grant = self.client_session.end_of_grant();
             tokio::select! {

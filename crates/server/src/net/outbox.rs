@@ -55,6 +55,11 @@ impl Outbox {
         opened
     }
 
+    /// See [`Session::binding`].
+    pub fn binding(&self) -> io::Result<[u8; 32]> {
+        self.state.lock().as_ref().and_then(|state| state.session.as_ref()).ok_or_else(closed)?.binding()
+    }
+
     /// Sends whatever overflows, until the connection fails.
     pub async fn flush(&self) -> io::Error {
         loop {

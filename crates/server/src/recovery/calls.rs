@@ -23,7 +23,7 @@ use super::packs::later;
 use crate::contact::host_name;
 use crate::contact::{
     ASKING, AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, ORIGINAL, Outcome, Question, STRANGER,
-    Secret, read_contacts, secret_key, signature,
+    Secret, bound, read_contacts, secret_key, signature,
 };
 use crate::groups::Group;
 use crate::node::Node;
@@ -105,7 +105,8 @@ impl Node {
 
     /// Stores it, unless it is there, in place of any that an earlier server in the same place has left.
     pub async fn store_contact(&self) -> Result<(), Refusal> {
-        let contact = Contact::new(self.address.clone(), self.secret().await?, self.run.number());
+        let has_tls = self.members.security.get().is_some_and(|it| it.identity.is_some());
+        let contact = Contact::new(self.address.clone(), self.secret().await?, self.run.number(), has_tls);
         if let Ok(sign) = contact.show_life() {
             _ = self.calls.sign_of_life.set(sign);
         }
@@ -204,8 +205,12 @@ impl Node {
         }
     }
 
-    /// Reads a call from its first byte on, does what it says, and returns the answer.
-    pub async fn take_call(&self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    /// Reads a call from its first byte on, does what it says, and returns the answer. One over TLS has a `binding`.
+    pub async fn take_call(
+        &self,
+        socket: &mut (impl AsyncRead + Unpin),
+        binding: Option<[u8; 32]>,
+    ) -> io::Result<Vec<u8>> {
         let (_, kind) = (socket.read_u8().await?, socket.read_u16().await?);
         let count = if kind == ASKING { 4 } else { usize::from(kind) };
         if count > IDS_IN_A_CALL {
@@ -215,6 +220,7 @@ impl Node {
         socket.read_exact(&mut body).await?;
         socket.read_exact(&mut proof).await?;
         let Some(secret) = *self.calls.secret.lock() else { return Ok(FAILED.into()) };
+        let secret = binding.map_or(secret, |binding| bound(&secret, binding));
         if blake3::keyed_hash(&secret, &body) != proof {
             return Ok(STRANGER.into());
         }
