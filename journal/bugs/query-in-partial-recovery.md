@@ -12,4 +12,4 @@ An independent tester broke the first form of this fix. After a recovery from a 
 
 **Test.** `a_query_of_all_databases_fails_while_only_some_have_come_back`, and the walks of `tests/tests/recovery/walk.rs`.
 
-**Cost.** One write for each database. The name of one that can't be recovered stays lost, and fails each `backup`, until `drop --forever` gives it up. One with no readable checkpoint, or with histories still to choose from, is named by `recover` but not listed.
+**Cost.** One write for each database. The name of one that can't be recovered stays lost, and fails each `backup`, until `drop --forever` gives it up.

@@ -166,6 +166,8 @@ pub enum Request {
         /// The last id of the previous answer.
         after: DatabaseId,
     },
+    /// Asks whether a lost id has its name only until some database of that name is recovered.
+    IsExpected(DatabaseId),
 }
 
 /// What has gone wrong in the recovery of a database, until some command has said so.
@@ -220,6 +222,8 @@ pub enum Answer {
     Unreached(Vec<String>),
     /// For `ListUntold`. It is empty if there are no more.
     Untold(Vec<Untold>),
+    /// For `IsExpected`.
+    Expected(bool),
 }
 
 /// What a database's group says of it.

@@ -58,6 +58,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 recovery::Request::LockFor(_)
                 | recovery::Request::UnlockFor(_)
                 | recovery::Request::KeepName(_)
+                | recovery::Request::IsExpected(_)
                 | recovery::Request::SetUntold(_)
                 | recovery::Request::ListUntold { .. },
             )) => V6,
@@ -141,7 +142,9 @@ impl Answer {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
-            Self::Admin(admin::Answer::Recovery(recovery::Answer::Untold(_))) => V6,
+            Self::Admin(admin::Answer::Recovery(
+                recovery::Answer::Untold(_) | recovery::Answer::Expected(_),
+            )) => V6,
             Self::Admin(admin::Answer::Present(_)) => V6,
             Self::Stopwatch(_) | Self::Transaction(transaction::Answer::Expired) => V6,
             Self::Identity(_) | Self::Compared(_) | Self::Admin(admin::Answer::Examined(..)) => V5,

@@ -17,7 +17,7 @@ pub fn write_request<T>(request: &Request<T>) -> Option<Request> {
             LockFor(_) => Lock,
             UnlockFor(_) => Unlock,
             // It keeps none of these.
-            KeepName(_) | SetUntold(_) | ListUntold { .. } => Time,
+            KeepName(_) | SetUntold(_) | ListUntold { .. } | IsExpected(_) => Time,
             _ => return None,
         })));
     }

@@ -4,6 +4,7 @@
 //! completed by running another.
 
 mod fork_entries;
+mod names;
 mod others;
 mod outage;
 mod plan;
@@ -19,7 +20,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::Error::Invalid;
 use pagefold_client::{Listing, Name, Partial};
 use pagefold_format::{DatabaseId, Locator, Timestamp, Version, words};
-use pagefold_history::{Checkpoint, Damage, Now, Supply};
+use pagefold_history::{Checkpoint, Damage, DatabaseLabel, Now, Supply};
 use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State, Untold};
 use pagefold_store::PackStore;
 use tokio::sync::Notify;
@@ -84,6 +85,7 @@ pub struct Recovered {
     pub through: Timestamp,
     /// Whether it is dropped, as it was before.
     pub is_dropped: bool,
+    created: Timestamp,
 }
 
 /// What a recovery did.
@@ -119,6 +121,8 @@ struct Recovery<'a> {
     gone: RefCell<BTreeSet<(String, DatabaseId)>>,
     /// Those of them that were lost before their cluster had purged them.
     expired: RefCell<Vec<(String, DatabaseId)>>,
+    /// The databases that can't come back in this run, and whose names are still to be kept.
+    left_out: RefCell<Vec<(DatabaseId, DatabaseLabel)>>,
     /// The number by which it holds the lock.
     run: u64,
     /// The ids of which earlier runs have left something untold.
@@ -239,7 +243,7 @@ async fn survey_and_recover(
     let own = Source { store: &own_store, survey: &own_survey, is_own: true };
     let other = from.map(|store| Source { store, survey: &other_survey, is_own: false });
     let now = cluster.now().await?;
-    let (report, alone_from, gone, expired) = Default::default();
+    let (report, alone_from, gone, expired, left_out) = Default::default();
     let recovery = Recovery {
         cluster,
         options,
@@ -253,6 +257,7 @@ async fn survey_and_recover(
         alone_from,
         gone,
         expired,
+        left_out,
         run,
         untold: untold::list(cluster).await?.into_iter().map(|it| it.database).collect(),
     };
@@ -302,7 +307,9 @@ async fn survey_and_recover(
     if !only_named.is_empty() {
         // A name that an earlier recovery took may have gone to a database from this source.
         for it in cluster.call(|admin| admin.list()).await?.iter().filter(|it| only_named.contains(&it.id)) {
-            recovery.note_missing(it.name.as_str(), it.id);
+            if !options.dry_run || !recovery.would_free(it).await? {
+                recovery.note_missing(it.name.as_str(), it.id);
+            }
         }
     }
     if !options.dry_run {
@@ -478,10 +485,16 @@ impl Recovery<'_> {
     }
 
     async fn bring_back(&self, databases: &BTreeMap<DatabaseId, Tips<'_>>) -> Result<(), Error> {
-        let plan = async |tips| self.attempt(&name_in(tips), self.plan(tips)).await.unwrap_or_default();
+        let plan = async |tips| {
+            self.attempt(&name_in(tips), self.plan(tips)).await.unwrap_or_else(|| {
+                self.leave_out(tips);
+                Vec::new()
+            })
+        };
         let plans: Vec<_> =
             stream::iter(databases.values()).map(plan).buffered(PARALLEL_DATABASES).concat().await;
         if plans.is_empty() {
+            self.keep_names_left_out().await;
             return Ok(());
         }
         self.confirm(&plans).await?;
@@ -525,7 +538,10 @@ impl Recovery<'_> {
         let (first, second): (Vec<_>, Vec<_>) = rescues.into_iter().partition(is_first);
         let live =
             first.iter().filter(|it| it.dropped.is_none() && it.beside.is_none() && !self.options.dry_run);
-        stream::iter(live).for_each_concurrent(PARALLEL_DATABASES, |it| self.keep_name(&it.latest)).await;
+        stream::iter(live)
+            .for_each_concurrent(PARALLEL_DATABASES, |it| self.keep_name(it.latest.id, &it.latest.label))
+            .await;
+        self.keep_names_left_out().await;
         for rescues in [first, second] {
             let start =
                 stream::iter(rescues).map(|rescue| self.start(rescue, budget)).buffered(PARALLEL_DATABASES);
@@ -545,18 +561,6 @@ impl Recovery<'_> {
             return Err(lost_lock());
         }
         Ok(())
-    }
-
-    /// Has a database listed before any comes back, so that no command takes some of them for all.
-    async fn keep_name(&self, Checkpoint { id, label, .. }: &Checkpoint) {
-        let Ok(name) = label.name.parse() else { return };
-        let lost =
-            Listing { name, id: *id, group: self.cluster.locator.group_of(*id), created: label.created };
-        match self.cluster.step(Request::KeepName(lost)).await {
-            // Its next step is refused too, and says why.
-            Ok(_) | Err(Invalid(_)) => {}
-            Err(error) => self.warn(format!("{} is not listed until it is back: {error}", label.name)),
-        }
     }
 
     /// Tells every server on the pack store of the fences, or in an outage those whose cells are up.
@@ -736,7 +740,13 @@ impl Recovery<'_> {
                 words::time(from)
             ));
         }
-        let recovered = Recovered { name, version, through, is_dropped: checkpoint.dropped().is_some() };
+        let recovered = Recovered {
+            name,
+            version,
+            through,
+            is_dropped: checkpoint.dropped().is_some(),
+            created: checkpoint.label.created,
+        };
         self.report.borrow_mut().recovered.push(recovered);
     }
 
@@ -792,7 +802,8 @@ impl Recovery<'_> {
                 continue;
             }
             if unreadable.contains_key(&id) {
-                self.note_missing(&name, id)
+                self.note_missing(&name, id);
+                self.left_out.borrow_mut().push((id, DatabaseLabel { name, created: self.now.earliest }))
             } else {
                 _ = only_named.insert(id)
             }

@@ -143,6 +143,7 @@ impl Node {
                 self.recover_ties_without_databases().await?;
             }
             Request::KeepName(lost) => self.keep_name(lost).await?,
+            Request::IsExpected(lost) => return self.is_expected(lost).await.map(Answer::Expected),
             Request::SetUntold(new) => untold::set(&self.groups.first(), &new).await?,
             Request::ListUntold { after } => {
                 return untold::list(&self.groups.first(), after).await.map(Answer::Untold);
@@ -464,6 +465,11 @@ impl Node {
         }
         match (&ownership.state, checkpoint.dropped()) {
             (OwnershipState::Recovering, Some(dropped)) => {
+                // A later database of that name may be about to come back too.
+                let named = crate::catalog::key(&self.groups.first(), listing.name.as_str()).get().await?;
+                if let Some(named) = named.filter(|it| it.created <= listing.created) {
+                    self.free_if_expected(&listing.name, named.id).await?;
+                }
                 self.catalog.free_name_once(&listing, dropped.at).await?;
                 key.swap(Some(&ownership), Some(&ownership.with(OwnershipState::Discarded(dropped)))).await?;
             }
@@ -509,6 +515,20 @@ impl Node {
         Ok(listing.name)
     }
 
+    /// Frees a name that only a recovery has taken, since that may have failed, and this one be from another source.
+    async fn free_if_expected(&self, name: &Name, named: DatabaseId) -> Result<bool, Refusal> {
+        let is_expected = self.is_expected(named).await?;
+        if is_expected {
+            self.catalog.free_name_of(name, named).await?;
+        }
+        Ok(is_expected)
+    }
+
+    async fn is_expected(&self, named: DatabaseId) -> Result<bool, Refusal> {
+        Ok(expected(&self.groups.first(), named).get().await?.is_some()
+            && OwnershipRecord::of(&self.groups, named).await?.is_none())
+    }
+
     /// Registers a name, once any drop that it is waiting for has been completed.
     async fn take_name(&self, listing: &Listing, guard: &Option<Swap>) -> Result<bool, Refusal> {
         if self.catalog.register_again(listing, guard).await? {
@@ -517,11 +537,7 @@ impl Node {
         let Some(named) = self.catalog.listed(&listing.name).await? else {
             return self.catalog.register_again(listing, guard).await;
         };
-        // The recovery that took the name may have failed, and this one be from another source.
-        if expected(&self.groups.first(), named).get().await?.is_some()
-            && OwnershipRecord::of(&self.groups, named).await?.is_none()
-        {
-            self.catalog.free_name_of(&listing.name, named).await?;
+        if self.free_if_expected(&listing.name, named).await? {
             return self.catalog.register_again(listing, guard).await;
         }
         // A catalog that has gone back has missed that drop.
