@@ -57,6 +57,10 @@ pub(crate) const SKEW: Duration = Duration::from_secs(1);
 /// How old another machine's word of the time can be.
 const OLDEST_WORD: Duration = Duration::from_secs(30);
 /// A wall clock that is further than this from most machines' is overruled.
+const TOLERANCE: Duration = Duration::from_secs(2);
+/// Reports that are held up make a right clock look ahead. So one that has not stepped must seem wrong for this long.
+const TO_CONVICT: Duration = Duration::from_secs(10);
+/// One that is further off than this need not.
 const MOST_DISAGREEMENT: Duration = Duration::from_secs(60);
 /// The start of 2026. An earlier date is that of a clock which has been reset, as by a flat battery.
 const EARLIEST_DATE: Timestamp = Timestamp(1_767_225_600_000_000);
@@ -131,6 +135,8 @@ struct Evidence {
     overruled: Option<Count>,
     /// This machine's clock, when two others' reports last bore it out. Those may have been dead servers' last.
     borne_out: Option<Count>,
+    /// The steady time since which the wall clock has seemed a little wrong, and is not yet overruled.
+    suspected: Option<Duration>,
 }
 
 impl TrustedClock {
@@ -169,19 +175,31 @@ impl TrustedClock {
         others.extend(is_majority.then_some(wall));
         others.sort_unstable();
         let Some(&middle) = others.get(others.len() / 2) else { return };
-        let is_overruled = are_far_apart(date, wall) && !are_far_apart(date, middle);
+        let is_overruled = differ(date, wall) && !are_far_apart(date, middle);
         // One look may miss a machine.
         if !is_majority && (is_overruled || self.recent(|it| it.majority).is_some()) {
             return;
         }
-        // Word is always a little old, so a count that it allows for is nearer the truth.
-        let is_allowed = is_overruled && (middle..=after(middle, age + SKEW)).contains(&date);
-        let time = if is_allowed { date } else { middle };
+        let allows = |time, slack| middle <= after(time, slack) && time <= after(middle, age + slack);
         // Word that is ahead of the wall clock, old as it is, shows that to be behind by even more.
         let possible = if middle > after(wall, SKEW) { after(middle, OLDEST_WORD) } else { middle };
         let mut evidence = self.evidence.lock();
         evidence.possible = Some(Count { time: possible, at });
-        evidence.overruled = (is_majority && are_far_apart(time, wall)).then_some(Count { time: wall, at });
+        let suspected = evidence.suspected.take().filter(|_| is_majority && differ(middle, wall));
+        let is_proven = age <= SKEW && suspected.is_some_and(|since| at >= since + TO_CONVICT);
+        let time = if is_overruled && allows(date, SKEW) {
+            // Word is always a little old, so a count that it allows for is nearer the truth.
+            date.max(middle)
+        } else if allows(wall, TOLERANCE) {
+            evidence.suspected = suspected;
+            wall
+        } else if is_overruled || is_proven || are_far_apart(middle, wall) {
+            middle
+        } else {
+            evidence.suspected = suspected.or(is_majority.then_some(at));
+            wall
+        };
+        evidence.overruled = (is_majority && differ(time, wall)).then_some(Count { time: wall, at });
         let time = if evidence.overruled.is_some() { time } else { wall };
         evidence.majority = is_majority.then_some(Count { time, at });
     }
@@ -202,7 +220,7 @@ impl TrustedClock {
 
     fn majority(&self) -> Option<Timestamp> {
         let (Evidence { majority, overruled, .. }, clock) = (*self.evidence.lock(), &*self.clock);
-        let still_is = overruled.is_some_and(|it| !are_far_apart(it.now(clock), clock.wall()));
+        let still_is = overruled.is_some_and(|it| !differ(it.now(clock), clock.wall()));
         majority.filter(|it| still_is || it.age(clock) < MOST_DISAGREEMENT).map(|it| it.now(clock))
     }
 
@@ -221,11 +239,23 @@ impl TrustedClock {
         are_far_apart(time, self.clock.wall())
     }
 
-    /// The wall clock, unless most machines agree that it is far off.
+    /// Whether the wall clock is overruled.
+    pub fn is_overruled(&self) -> bool {
+        differ(self.date(), self.clock.wall())
+    }
+
+    /// Whether it may be, once the other machines' word is exact.
+    pub fn is_suspected(&self) -> bool {
+        self.evidence.lock().suspected.is_some() && self.has_majority()
+    }
+
+    /// The wall clock, unless most machines agree that it is off.
     pub fn date(&self) -> Timestamp {
         let wall = self.clock.wall();
-        let agreed = self.majority().or_else(|| self.recent(|it| it.borne_out));
-        agreed.filter(|time| are_far_apart(*time, wall)).unwrap_or(wall)
+        let agreed = self
+            .majority()
+            .or_else(|| self.recent(|it| it.borne_out).filter(|time| are_far_apart(*time, wall)));
+        agreed.filter(|time| differ(*time, wall)).unwrap_or(wall)
     }
 
     /// The date, unless it cannot be true.
@@ -314,6 +344,10 @@ impl TrustedClock {
         let certain = self.evidence.lock().certain?;
         Some(certain.now(&*self.clock).min(self.clock.wall()))
     }
+}
+
+fn differ(one: Timestamp, other: Timestamp) -> bool {
+    one.0.abs_diff(other.0) > micros(TOLERANCE)
 }
 
 fn are_far_apart(one: Timestamp, other: Timestamp) -> bool {

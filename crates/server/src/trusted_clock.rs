@@ -26,7 +26,9 @@ const TICK: Duration = Duration::from_millis(500);
 const STARTING: Duration = Duration::from_secs(15);
 /// A server whose date is overruled reads the reports this often for one heartbeat, to learn just when they are made.
 const CLOSELY: Duration = Duration::from_millis(50);
-/// It does that again after so long, since its own steady clock drifts.
+/// One whose date is suspected does so for up to this many heartbeats, and then rests for as long.
+const BEATS_IN_SUSPICION: u32 = 3;
+/// One that is overruled does it again after so long, since its own steady clock drifts.
 const MEASURE_EVERY: Duration = Duration::from_secs(300);
 const TO_CONNECT: Duration = Duration::from_millis(300);
 const MOST_PROBES: usize = 8;
@@ -98,11 +100,17 @@ impl Clocks {
 
     async fn keep_watching(&self) {
         let (trusted_clock, started) = (self.archive.trusted_clock(), Instant::now());
-        let mut measured = None::<Instant>;
+        let (mut measured, mut rests_until) = (None::<Instant>, started);
         loop {
             trusted_clock.watch();
             sleep(TICK).await;
-            if !trusted_clock.disagrees_with(trusted_clock.date()) {
+            if trusted_clock.is_suspected() && rests_until < Instant::now() {
+                for _ in (0..BEATS_IN_SUSPICION).take_while(|_| trusted_clock.is_suspected()) {
+                    self.measure(LONGEST_BEAT).await;
+                }
+                rests_until = Instant::now() + LONGEST_BEAT * BEATS_IN_SUSPICION;
+            }
+            if !trusted_clock.is_overruled() {
                 measured = None;
             } else if measured.is_none_or(|at| at.elapsed() > MEASURE_EVERY) {
                 self.measure(LONGEST_BEAT).await;
