@@ -29,7 +29,8 @@ fn back_up(pagefold: &Pagefold, to: &str) -> String {
 fn choices(backup: &str) -> Vec<String> {
     let undecided = Pagefold::serve();
     let histories = offered(&complaint(&undecided, &["recover", "--from", backup]));
-    assert!(names(&undecided, &[]).is_empty());
+    assert_eq!(names(&undecided, &[]), ["shop"]);
+    assert!(try_shell(&undecided, "shop", "CREATE TABLE anew(a)").unwrap_err().contains("was lost"));
     let rows_of = |history: &String| {
         let new = Pagefold::serve();
         recover(&new, &["--from", backup, "--history", history]);

@@ -362,8 +362,15 @@ impl World {
             printed
         };
         // What comes back with no question asked hides nothing.
-        let mut histories = offered(&recover(&[]));
-        for name in names(new, &[]) {
+        let printed = recover(&[]);
+        let mut histories = offered(&printed);
+        let awaits_choice = |name: &String| {
+            printed
+                .lines()
+                .any(|it| it.contains(&format!("{name} is not recovered")) && !offered(it).is_empty())
+                && try_shell(new, name, "SELECT 1 FROM ledger").is_err_and(|it| it.contains("was lost"))
+        };
+        for name in names(new, &[]).into_iter().filter(|it| !awaits_choice(it)) {
             let lacking = self.backed_up.get(&name).map(|it| it - &tokens(new, &name));
             assert_eq!(lacking.unwrap_or_default(), BTreeSet::new(), "{name} lacks rows");
             assert!(
