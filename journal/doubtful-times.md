@@ -111,12 +111,12 @@ one address, so none overrules another, and those commits were misdated. The che
 
 A clock that is stepped twice a minute, as in some virtual machines, added an interval to the manifest each time, without end. It now keeps 64, and joins the closest.
 
-**Not tried:** overruling a clock that is under a minute off (`slightly_wrong_clock_is_not_overruled`). The close reading of heartbeats would allow a limit of a few seconds.
+A clock that is under a minute off was [overruled only later](bugs/slightly-wrong-clock-is-not-overruled.md).
 
 ## A second reading of the checker
 
 The fault check first excused refusals for 600 s before any step back, for 5 s after one, and after every step of one server. An independent reader found that this
 allowed more than the rule needs. It now excuses no time before a commit that was known before the step, none after it, and one server's step forward only if a commit was dated ahead.
-No fault round was run with that narrower checker.
+Two rounds of 150 s with only clock faults (seeds 4702 and 4703) kept every promise under that narrower checker. The second ended as `UNTESTED`, since it made no move between faults.
 
 That reader also found a cost. Times that the date skips within one boot, while no server runs, were answered rightly and are now refused. That is a known issue.

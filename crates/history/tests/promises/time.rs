@@ -756,3 +756,19 @@ async fn a_date_that_steps_all_the_time_does_not_grow_the_manifest() {
     let largest = stored.iter().map(|(_, value)| value.len()).max().unwrap();
     assert!(largest < 16_000, "{largest}");
 }
+
+#[tokio::test]
+async fn reports_that_are_held_up_overrule_no_right_clock() {
+    let world = World::new();
+    let server = world.server();
+    let lead_after_word = |late: u64| {
+        world.clock.pass(Duration::from_secs(3));
+        let wall = world.clock.wall().0;
+        server
+            .trusted_clock()
+            .compare_within(vec![Timestamp(wall - late * 1_000_000); 2], Duration::from_millis(50));
+        (wall - server.trusted_clock().date().0) / 1_000_000
+    };
+    assert_eq!([0, 5, 9, 5, 0, 5, 5, 0].map(lead_after_word), [0; 8]);
+    assert_eq!([5; 6].map(lead_after_word), [0, 0, 0, 0, 5, 5], "word that stays behind is believed");
+}

@@ -1,0 +1,17 @@
+# A clock that was seconds off dated commits
+
+**Found by** an independent test on several machines.
+
+**How it showed.** One machine of four had its date 8 s ahead. `at=` the present lacked a commit that it had acknowledged.
+
+**Cause.** The others overruled only a clock that was over a minute off, since their word could be 30 s old.
+
+**Fix.** The limit is 2 s beyond what the word's measured age allows. A step of over 2 s is overruled at once, by the steady clock, until the others are seen to have made it too.
+
+A clock that starts wrong, or drifts, shows no step. To lower the limit alone would be unsafe there: reports that etcd holds up make a right clock look ahead, and to overrule that would misdate commits.
+So such a clock is first only suspected. Its server reads the reports every 50 ms, and gives in once every comparison for 10 s has gone against it.
+
+**Test.** `machines/slightly_wrong_clock_is_not_overruled`, `machines/clock_wrong_from_start_is_not_overruled` and `reports_that_are_held_up_overrule_no_right_clock`.
+
+**Cost.** Those reads, for up to 15 s in every 30 while a suspicion lasts. If all machines step together, each keeps its old course for up to two heartbeats.
+A time is still only as true as the clock within those 2 s, during a suspicion, and with fewer than three machines.
