@@ -55,7 +55,9 @@ The lease was later built and tried. A server stayed sure only on the word of `f
 It was taken out again. No protocol can have both rows right. A source that is cut off receives the very same messages as one whose second region has burnt down, so it must stop in both cases or in neither.
 To stop would make every outage of the second region, or of one `follow`, an outage of the first, and a region is added to have fewer. A longer lease only moves that, and a forced promotion would have to wait it out.
 A lease that `follow` gives back as it ends spares planned stops alone. An arbiter in a third place would settle it, but a pair of regions has none. So `--source-is-down` still rests on the operator's word, and
-`regions/cut_off_source_acknowledges_after_promotion` shows what follows if that is wrong.
+`regions/unfollowed_source_acknowledges_after_promotion` shows what follows if that is wrong.
+
+That argument weighed availability, and it overlooked that the kernel gives a lease back for a process that is killed. [Such a lease](bugs/cut-off-source-acknowledges-after-promotion.md) is now in.
 
 ## Measured
 

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use pagefold_format::{Timestamp, words};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::binary;
@@ -34,6 +35,11 @@ impl Following {
             output.lines().map_while(Result::ok).try_for_each(|it| sender.send(it.parse().unwrap()))
         });
         Self { child, lines }
+    }
+
+    /// Sends it a signal.
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
     /// Waits for a line of its output.

@@ -114,6 +114,8 @@ pub enum Request {
     Redate(DatabaseId, Timestamp),
     /// In a follower, or one that has been promoted: stores one of the source's tombstones.
     KeepTombstone(Bytes),
+    /// In a source: promises to say this again on the same connection, or else to close that. Silence counts as being down.
+    KeepInTouch,
 }
 
 /// What only a database's owner does.

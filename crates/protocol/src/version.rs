@@ -70,6 +70,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 region::Request::ChangeFrom(..)
                 | region::Request::Seal(_)
                 | region::Request::Redate(..)
+                | region::Request::KeepInTouch
                 | region::Request::KeepTombstone(_),
             )) => ProtocolVersion::V6,
             Self::Cluster(Cluster::Region(_)) | Self::Manage(_, Manage::Region(_)) => V5,

@@ -25,9 +25,10 @@ pub fn write_request<T>(request: &Request<T>) -> Option<Request> {
     Some(Request::Cluster(Cluster::Region(match request {
         region::Request::ChangeFrom(_, change) => region::Request::Change(change.clone()),
         // It would honour none of these. The overview still shows whether a fence has held so far.
-        region::Request::Seal(_) | region::Request::Redate(..) | region::Request::KeepTombstone(_) => {
-            region::Request::Describe
-        }
+        region::Request::Seal(_)
+        | region::Request::Redate(..)
+        | region::Request::KeepInTouch
+        | region::Request::KeepTombstone(_) => region::Request::Describe,
         _ => return None,
     })))
 }

@@ -23,6 +23,7 @@ const MOST_THREADS: usize = 4096;
 /// stays in the foreground, and shows the lag. It can be stopped and started at any time, and ends once `pagefold promote` has run.
 ///
 /// From then on, a source that has been down takes no writes until this has told it that the follower was not promoted.
+/// Nor does one from which this has been cut off for 10 s, or frozen as long.
 ///
 /// Both clusters need an admin's token for all databases. PAGEFOLD_SOURCE_TOKEN, PAGEFOLD_SOURCE_TOKEN_FILE and
 /// PAGEFOLD_SOURCE_CA are for the source, if it needs others than the follower.
@@ -44,6 +45,7 @@ pub struct Args {
 
 pub fn run(Args { from, replace_diverged, rejoin, json }: Args) -> Result<()> {
     let (mut pair, own) = (pair_with(&from, Duration::MAX)?, Settings::from_env()?.url);
+    let apart = Cluster::new(other_region("SOURCE", &from, Duration::MAX)?);
     (pair.replaces_diverged, pair.rejoins) = (replace_diverged, rejoin);
     let (mut last, every) = (None::<(Instant, _)>, if json { JSON_EVERY } else { LINE_EVERY });
     let show_some = move |lag: Lag| {
@@ -57,7 +59,7 @@ pub fn run(Args { from, replace_diverged, rejoin, json }: Args) -> Result<()> {
     block_on(async {
         let stopped = stop_signal()?;
         tokio::select! {
-            outcome = follow(pair, [from, own], show_some) => outcome?,
+            outcome = follow(pair, apart, [from, own], show_some) => outcome?,
             () = stopped => return Ok(()),
         }
         output::complain("the follower has been promoted, so there is nothing more to follow");

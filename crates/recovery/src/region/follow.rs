@@ -18,8 +18,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::census::{Key, Original, Subject};
 use super::stream::Stream;
+use super::touch::keep_in_touch;
 use super::{Pair, is_gone, unexpected};
-use crate::Error;
+use crate::{Cluster, Error};
 
 /// The pauses between two questions to a server and between two censuses. Each database adds a little to them.
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -92,7 +93,14 @@ struct Following {
 
 /// Makes an empty cluster a follower, or goes on with one, and shows the lag twice a second. The URLs are the source's and the
 /// follower's. It returns once the follower has been promoted and the source is fenced.
-pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) -> Result<(), Error> {
+///
+/// `apart` is the source once more, on connections of its own.
+pub async fn follow(
+    pair: Pair,
+    apart: Cluster,
+    [from, to]: [String; 2],
+    show: impl FnMut(Lag),
+) -> Result<(), Error> {
     let mut is_waiting = false;
     let (source, follower) = loop {
         // In this order, since the follower may be promoted while the source is waited for.
@@ -149,6 +157,7 @@ pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) 
             _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(), this.keep_doing_chores(source.identity)) } => {
                 unreachable!("these never end")
             }
+            () = keep_in_touch(&apart) => unreachable!("it never ends"),
         }
     };
     if LocalSet::new().run_until(work).await? == Promotion::Partial {

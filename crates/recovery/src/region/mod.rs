@@ -11,6 +11,7 @@ mod promote;
 mod remains;
 mod shortfall;
 mod stream;
+mod touch;
 
 use std::cell::RefCell;
 use std::collections::HashMap;

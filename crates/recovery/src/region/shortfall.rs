@@ -44,7 +44,7 @@ impl Cluster {
                     if matches!(self.ask(Request::Heads).await?, Answer::Heads(_, Some(_))) =>
                 {
                     format!(
-                        "this cluster has been down, and has not heard that its follower at {url} was not promoted"
+                        "this cluster has been down or cut off, and has not heard that its follower at {url} was not promoted"
                     )
                 }
                 _ => return Ok(None),

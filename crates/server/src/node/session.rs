@@ -6,11 +6,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
+use pagefold_access::Access;
 use pagefold_format::{DatabaseId, Version};
-use pagefold_protocol::admin::{Cluster, Manage};
+use pagefold_protocol::admin::{self, Cluster, Manage};
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::identity::ProcessId;
-use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, transaction};
+use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, region, transaction};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -314,6 +315,14 @@ impl ClientSession {
         if let Err(refusal) = self.admit(None, None, profile, length, &mut reply) {
             return reply.refuse(refusal);
         }
+        if let Cluster::Region(region::Request::KeepInTouch) = request
+            && let Ok(Requester { grant, .. }) = self.authorization.requester()
+            && grant.databases.is_everything()
+            && grant.access == Access::Admin
+        {
+            self.node.region.hear_follow(self.id);
+            return reply.answer(admin::Answer::Region(region::Answer::Done));
+        }
         let line = match sought {
             Some(Sought::Name(name)) => (Kind::Finding, Some(self.node.likely_group(name))),
             Some(Sought::Id(database)) => (Kind::Finding, self.group_of(database)),
@@ -373,6 +382,7 @@ impl ClientSession {
     /// Tells the owners that it has gone. A client can have thousands of writers with each, so what takes more than a
     /// moment is left to a task, in its tenant's time.
     fn leave_owners(&mut self) {
+        self.node.region.hang_up(self.id);
         self.admission_queue.withdraw(|caller| caller.peer == self.id);
         let (peer, throttle, began) = (self.id, self.authorization.tenant.throttle.clone(), Instant::now());
         let mut left =

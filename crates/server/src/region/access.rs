@@ -15,8 +15,8 @@ use crate::refusal;
 use crate::reply::Reply;
 use crate::request::{CommitStep, Read, Step, Turn};
 
-const DOUBT: &str = "this cluster has been down, and takes no writes until it hears that its follower was not promoted; run \
-    `pagefold follow` there, or `pagefold promote --follower-was-not-promoted` here";
+const DOUBT: &str = "this cluster has been down or cut off, and takes no writes until it hears that its follower was not promoted; \
+    run `pagefold follow` there, or `pagefold promote --follower-was-not-promoted` here";
 
 /// What each owner has for this.
 #[derive(Default)]

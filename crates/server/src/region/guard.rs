@@ -3,6 +3,8 @@
 //! A server is *sure* once `pagefold follow` or an operator has said that it was not, and for as long as it then keeps reaching
 //! the commit store. Those that are sure keep raising a *pulse* there. So one that restarts among them becomes sure too, with no
 //! word from the follower. When all have been stopped, paused or without their store, none is sure and the pulse stands still.
+//!
+//! So it does when `follow` has [fallen silent](super::tether) for all of them. A server that alone misses it lives on the pulse.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -12,11 +14,15 @@ use futures::future::join_all;
 use pagefold_protocol::region::DOWN_AFTER;
 use tokio::time::sleep;
 
+use super::tether::Tether;
 use super::{Record, Region, key};
+use crate::caller::PeerId;
 use crate::groups::Group;
 
 /// A server stays sure for this long after it last reached the commit store, in microseconds.
 const SURE_FOR: u64 = DOWN_AFTER.as_micros() as u64;
+/// One that has missed `follow` for this long raises the pulse no more.
+const SILENT_AFTER: u64 = SURE_FOR / 4;
 const PULSE_EVERY: Duration = Duration::from_millis(400);
 const LISTEN_EVERY: Duration = Duration::from_millis(150);
 /// One rise may be a write that was on its way when everything was paused.
@@ -29,11 +35,12 @@ pub struct Guard {
     sure_until: AtomicU64,
     /// When [`Self::has_lasting_doubt`] was first asked in the present doubt.
     asked_since: AtomicU64,
+    pub(super) tether: Tether,
 }
 
 impl Guard {
     pub fn new(uptime: fn() -> Duration) -> Self {
-        Self { uptime, sure_until: FOR_EVER.into(), asked_since: FOR_EVER.into() }
+        Self { uptime, sure_until: FOR_EVER.into(), asked_since: FOR_EVER.into(), tether: Tether::default() }
     }
 
     pub fn now(&self) -> u64 {
@@ -58,6 +65,7 @@ impl Guard {
 
     pub fn take_down(&self) {
         self.sure_until.store(FOR_EVER, SeqCst);
+        self.tether.release();
     }
 
     /// Takes note that the source had not been replaced at some moment since `since`.
@@ -71,6 +79,18 @@ impl Guard {
 type Pulses = HashMap<u16, (u64, u64)>;
 
 impl Region {
+    /// Takes note that `pagefold follow` is on a connection.
+    pub fn hear_follow(&self, peer: PeerId) {
+        if self.ties.lock().follower.is_some() {
+            self.guard.tether.hear(peer, self.guard.now());
+        }
+    }
+
+    /// Takes note that a connection has ended, or has lost its token.
+    pub fn hang_up(&self, peer: PeerId) {
+        self.guard.tether.hang_up(peer, self.guard.now().saturating_sub(SURE_FOR - SILENT_AFTER));
+    }
+
     /// Follows the ties and keeps the pulse, until it is cancelled. Without another region it reads each group once.
     pub async fn keep_watching(&self, home: &Group) {
         join_all(self.groups.all().iter().map(|group| self.read(group))).await;
@@ -96,8 +116,10 @@ impl Region {
         let Ok(stored) = self.read(group).await else { return false };
         let (ties, old) = (self.ties(), stored.clone().unwrap_or_default());
         let (last, seen) = *pulses.entry(group.number).or_insert((old.pulse, asked));
-        if self.guard.is_sure() {
-            self.guard.reassure(asked);
+        let heard = self.guard.tether.last_heard().map_or(asked, |heard| heard.min(asked));
+        let (was_sure, is_in_touch) = (self.guard.is_sure(), asked < heard + SILENT_AFTER);
+        if was_sure && is_in_touch {
+            self.guard.reassure(heard);
             // Unless another has just done so. A group that was added later gets the ties this way.
             let is_due = ties.follower.is_some() && old.pulse == last || old.ties != ties;
             let new = Record { ties, pulse: old.pulse + 1, closed: old.closed };
@@ -105,7 +127,12 @@ impl Region {
             pulses.insert(group.number, (old.pulse + u64::from(is_raised), asked));
         } else if old.pulse >= last + RISES || asked > seen + SURE_FOR / 2 && old.pulse == last {
             if old.pulse > last {
-                self.guard.reassure(seen);
+                // Whoever raised it may have been missing `follow` already.
+                self.guard.reassure(if is_in_touch { seen } else { seen.saturating_sub(SILENT_AFTER) });
+                // That doubt was everyone's, and one server has been given the word that ends it.
+                if !was_sure && !is_in_touch && self.guard.is_sure() {
+                    self.guard.tether.release();
+                }
             }
             pulses.insert(group.number, (old.pulse, asked));
         }

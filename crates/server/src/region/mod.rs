@@ -9,6 +9,7 @@ mod guard;
 mod recovered;
 mod requests;
 mod source;
+mod tether;
 mod ties;
 
 use std::collections::BTreeMap;
@@ -167,6 +168,9 @@ impl Region {
             }
         }
         let told = join_all(self.groups.all().iter().map(|group| self.tell(group))).await;
+        if let Change::Resume = change {
+            self.guard.tether.release();
+        }
         if let (Change::Resume, None) = (change, serial) {
             self.guard.reassure(asked);
         }

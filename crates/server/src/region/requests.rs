@@ -42,6 +42,8 @@ impl Node {
             }
             Request::KeepTombstone(tombstone) => self.keep_tombstone(&tombstone).await?,
             Request::Redate(id, at) => self.redate_copy(id, at).await?,
+            // A session answers this itself.
+            Request::KeepInTouch => {}
             Request::Heads => return Ok(self.heads().await),
             Request::Reassure(follower, doubt) => {
                 let is_ours = self.region.ties().follower.is_some_and(|it| it.identity == follower);

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use pagefold_protocol::region::{Answer, Change, Peer, Promotion, Request};
+use pagefold_protocol::region::{Answer, Change, DOWN_AFTER, Peer, Promotion, Request};
 use pagefold_tests::{Following, Pagefold, Sql, binary, retry};
 use rustix::process::Signal;
 
@@ -133,4 +133,43 @@ fn a_source_that_was_paused_all_through_a_promotion_takes_no_writes_when_it_wake
     source.signal(Signal::CONT);
     assert!(open(&source.url, "shop").execute_batch("DELETE FROM t").is_err());
     assert_fails(&source.url, "status", "region");
+}
+
+#[test]
+fn a_source_stops_for_a_follow_that_falls_silent_and_not_for_one_that_ends_or_loses_its_follower() {
+    if is_rerun_with_short_timeout() {
+        return;
+    }
+    let (source, follower) = (Rack::of(2), Pagefold::serve());
+    let (url, outlast) = (source.address(0), || std::thread::sleep(DOWN_AFTER.mul_f64(1.1)));
+    let follow = || {
+        let following = Following::start(url, &follower.url);
+        (0..2).for_each(|_| _ = following.catch_up());
+        following
+    };
+    write(url);
+    let frozen = follow();
+    frozen.signal(Signal::STOP);
+    outlast();
+    assert_in_doubt(url, "shop");
+    frozen.signal(Signal::CONT);
+    write(url);
+    (0..2).for_each(|_| _ = frozen.catch_up());
+
+    frozen.signal(Signal::STOP);
+    outlast();
+    drop(frozen);
+    assert_in_doubt(url, "shop");
+    run(url, "promote --follower-was-not-promoted");
+    outlast();
+    write(url);
+
+    let following = follow();
+    follower.signal(Signal::STOP);
+    outlast();
+    write(url);
+    follower.signal(Signal::CONT);
+    drop(following);
+    outlast();
+    write(url);
 }
