@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""`recover` leaves out a database whose checkpoints can't be read, and one with two histories. `query` then succeeds without them,
+"""`recover` leaves out a database whose checkpoints can't be read, and one with two histories. `query` succeeds without them,
 and an application can create their names, empty.
 
-Cause: only a database with a plan had its name kept (recovery/src/recover/names.rs). Control: the backup is sound, with one history.
+Cause: only a database with a plan had its name kept (recovery/src/recover/names.rs). Control: the backup is sound.
 """
 
 import glob
