@@ -6,5 +6,10 @@
 
 **Cause.** A new snapshot has only the owner's brief pin, of 8 s. Its client asks for a pin of its own after 2 to 4 s.
 
-**Still open** (`server/new_snapshot_lapses_early`). An owner does not hear when a short reader ends, so it can't tell a paused one from one that is done. The cure is to keep every
-snapshot for 34 s. Then no shorter window would be kept to while a database is in use, and `pagefold gc` would wait that long. That was not tried: the error is clear, and takes a window under 30 s.
+**Fix.** An owner does not hear when a short reader ends, so it could not tell a paused process from one that is done. A process now says so, once, 2 to 4 s after its last snapshot of a
+database. Until then, or for 35 s, the owner keeps the snapshots that it may have open. To keep every snapshot for that long would have made `pagefold gc` and purges wait as long.
+
+**Test.** `server/new_snapshot_lapses_early`.
+
+**Cost.** One message each time that a process leaves a database idle, and one more lock at each begin. An extension of an earlier release still has 8 s, and so has a process whose link ends
+while it is paused.

@@ -6,8 +6,9 @@
 
 **Cause.** What can't be folded stays in the server's memory. A database is charged for that of all cells but the fullest of the others.
 
-**Fix.** None. To leave out every other cell would leave a server's memory without a bound. To divide the allowance among the cells would shrink it for each as a cluster grows. That was not tried.
+**Fix.** Each cell also has an equal part of the allowance to itself, whatever the others hold. That part is a floor and not a limit, so a cell can still use all while the others use none.
+To leave out every other cell would have left a server's memory without a bound.
 
-**Test.** `load/two_hung_cells_refuse_a_third`, which is expected to fail.
+**Test.** `load/two_hung_cells_refuse_a_third`.
 
-**Cost.** None.
+**Cost.** With several cells down, the log can take three times its allowance, where it took twice.

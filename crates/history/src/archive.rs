@@ -179,6 +179,10 @@ pub(crate) struct CellShare {
 }
 
 impl CellShare {
+    fn unfolded(&self) -> u64 {
+        self.unfolded.load(Ordering::Relaxed)
+    }
+
     fn new() -> Self {
         Self {
             unfolded: AtomicU64::new(0),
@@ -395,13 +399,18 @@ impl Archive {
         &self.cells[cell]
     }
 
-    /// A sum over the cells, as it counts against a database. It leaves out the fullest of the other cells, so one that is
-    /// down stops nobody else. However many are, the log then grows to no more than twice its allowance.
-    fn used(&self, cell: usize, weight: impl Fn(&CellShare) -> u64) -> u64 {
-        let own = self.cell(cell);
-        let others = self.cells.iter().filter(|it| !std::ptr::eq(*it, own)).map(&weight);
+    /// A sum over the cells, of which a database's has `own`. It leaves out the fullest of the others, so one that is down slows
+    /// nobody else.
+    fn sum_beside(&self, cell: usize, own: u64, weight: impl Fn(&CellShare) -> u64) -> u64 {
+        let others = self.cells.iter().filter(|it| !std::ptr::eq(*it, self.cell(cell))).map(weight);
         let (sum, fullest) = others.fold((0, 0), |(sum, fullest), it| (sum + it, it.max(fullest)));
-        weight(own) + sum - fullest
+        own + sum - fullest
+    }
+
+    /// The same, as it counts against the log's allowance. However many others are down, a cell has an equal part of that to
+    /// itself, and the log grows to no more than three times its allowance.
+    fn used(&self, cell: usize, own: u64, weight: impl Fn(&CellShare) -> u64) -> u64 {
+        self.sum_beside(cell, own, weight).min(own.saturating_mul(self.cells.len() as u64))
     }
 
     /// Follows a change in the weight of one memtable. One that came too long from another server counts for no more
@@ -420,8 +429,9 @@ impl Archive {
 
     /// Whether a memtable of this weight may grow whatever the long ones hold.
     fn is_spared(&self, cell: usize, weight: u64) -> bool {
+        let short = |it: &CellShare| it.short.load(Ordering::Relaxed);
         self.is_short(weight)
-            && self.used(cell, |it| it.short.load(Ordering::Relaxed))
+            && self.used(cell, short(self.cell(cell)), short)
                 < self.options.log_bytes / KEPT_FOR_SHORT_MEMTABLES
     }
 
@@ -435,9 +445,9 @@ impl Archive {
     pub(crate) fn reserve(self: &Arc<Self>, cell: usize, own: u64, bytes: u64) -> Option<Reservation> {
         let log = self.options.log_bytes;
         self.cell(cell).reserved.fetch_add(bytes, Ordering::Relaxed);
-        let wanted =
-            self.used(cell, |it| it.reserved.load(Ordering::Relaxed) + it.unfolded.load(Ordering::Relaxed));
-        let taken = wanted - bytes;
+        let weight = |it: &CellShare| it.reserved.load(Ordering::Relaxed) + it.unfolded();
+        let of_cell = weight(self.cell(cell));
+        let [wanted, taken] = [of_cell, of_cell - bytes].map(|it| self.used(cell, it, weight));
         let (is_spared, is_short) = (self.is_spared(cell, own + bytes), self.is_short(own + bytes));
         let reservation =
             Reservation { archive: self.clone(), cell, bytes, short: if is_short { bytes } else { 0 } };
@@ -449,12 +459,13 @@ impl Archive {
 
     /// The share of its allowance that the log has used, as it counts against a database.
     pub(crate) fn fullness(&self, cell: usize) -> f64 {
-        self.unfolded(cell) as f64 / self.options.log_bytes as f64
+        self.used(cell, self.cell(cell).unfolded(), CellShare::unfolded) as f64
+            / self.options.log_bytes as f64
     }
 
-    /// The same in bytes.
+    /// The bytes of the log for which a database has to leave room on a disk.
     pub(crate) fn unfolded(&self, cell: usize) -> u64 {
-        self.used(cell, |it| it.unfolded.load(Ordering::Relaxed))
+        self.sum_beside(cell, self.cell(cell).unfolded(), CellShare::unfolded)
     }
 
     /// For a database whose own memtable has this weight. That counts for half as much again, so one database can

@@ -45,6 +45,11 @@ impl History {
         self.archive.cell_for(self.id, &self.manifest())
     }
 
+    /// Whether the cluster has no other cell.
+    pub fn is_in_only_cell(&self) -> bool {
+        self.archive.pack_store().cell_count() == 1
+    }
+
     fn group_for_layers(&self) -> u16 {
         self.manifest().extras.cells.current.unwrap_or(self.archive.options.locator.group_of(self.id))
     }

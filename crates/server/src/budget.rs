@@ -67,9 +67,11 @@ impl Budget {
         self.reserve().filter(|_| is_holder).map_or(&self.uploads, |reserve| &reserve.uploads)
     }
 
-    /// Whether what is left should go to requests that soon give it back.
-    fn is_nearly_full(&self) -> bool {
-        let (spare, mut in_part) = (self.limit / SPARE_PARTS, 0);
+    /// Whether what is left should go to requests that soon give it back, once `kept_free` has been taken off. A reserve is
+    /// too small to keep any free.
+    fn is_nearly_full(&self, kept_free: usize) -> bool {
+        let kept_free = if self.writers.is_some() { kept_free } else { 0 };
+        let (spare, mut in_part) = (self.limit / SPARE_PARTS + kept_free, 0);
         self.and_parents().any(|budget| {
             let used = budget.used.load(Relaxed) + spare;
             used + std::mem::replace(&mut in_part, used) > budget.limit
@@ -119,12 +121,12 @@ impl Charge {
         self.bytes
     }
 
-    /// Makes it a charge that may be kept for long, if there is room for one. A holder's may move to the reserve.
-    pub fn for_long(self, is_holder: bool) -> Option<Charge> {
-        if !self.budget.is_nearly_full() {
+    /// Makes it a charge that may be kept for long, if that leaves `kept_free` for other such. A holder's may move to the reserve.
+    pub fn for_long(self, kept_free: usize, is_holder: bool) -> Option<Charge> {
+        if !self.budget.is_nearly_full(kept_free) {
             return Some(self);
         }
-        self.budget.reserve().filter(|_| is_holder)?.charge(self.bytes)?.for_long(false)
+        self.budget.reserve().filter(|_| is_holder)?.charge(self.bytes)?.for_long(0, false)
     }
 
     /// Counts it among those that wait as well, if they have room for it.

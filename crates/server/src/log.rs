@@ -119,7 +119,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
                 if is_whole(&outcome) {
                     durable = Some(batches);
                 } else {
-                    acknowledge(land(store, batches, outcome).await, &shared);
+                    land(store, batches, outcome, &shared).await;
                 }
             }
             asked = notices.hurries.recv() => match asked {
@@ -236,7 +236,8 @@ async fn land(
     store: &dyn CommitStore,
     batches: Vec<Batch>,
     outcome: Result<Vec<bool>, StoreError>,
-) -> Vec<Acknowledgement> {
+    shared: &Handle,
+) {
     let (mut acknowledgements, mut unsettled) = (Vec::new(), Vec::new());
     for (index, batch) in batches.into_iter().enumerate() {
         match &outcome {
@@ -244,12 +245,12 @@ async fn land(
             _ => unsettled.push(batch),
         }
     }
+    acknowledge(acknowledgements, shared);
     if !unsettled.is_empty() {
         let fates = insist(store, &unsettled, matches!(outcome, Err(StoreError::Unknown(_)))).await;
-        acknowledgements
-            .extend(unsettled.into_iter().zip(fates).flat_map(|(batch, fate)| settle(batch, fate)));
+        let settled = unsettled.into_iter().zip(fates).flat_map(|(batch, fate)| settle(batch, fate));
+        acknowledge(settled.collect(), shared);
     }
-    acknowledgements
 }
 
 /// Sends the same batches until their fate is known. Their guards make a repeat change nothing, and no version

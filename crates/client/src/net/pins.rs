@@ -5,6 +5,9 @@
 //!
 //! A pin has a handle of its own. Under the connection's handle it would end with each write, since the owner
 //! drops all that a handle holds on a rollback or a staged commit, though a cursor may go on reading.
+//!
+//! A short transaction has no pin, and its end is not told. An owner can't tell that from a process that was paused before it
+//! could ask for one. So a process says when it has stopped taking snapshots of a database.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -13,7 +16,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Version};
-use pagefold_protocol::Handle;
+use pagefold_protocol::{Handle, transaction};
 
 use super::background;
 use super::route::Route;
@@ -31,6 +34,8 @@ pub struct OpenSnapshots {
 #[derive(Default)]
 struct State {
     open: HashMap<Handle, OpenSnapshot>,
+    /// The databases whose owners have yet to be told that, and whether each was used in this round.
+    unsettled: HashMap<DatabaseId, (Arc<Route>, bool)>,
     running: bool,
 }
 
@@ -52,6 +57,14 @@ struct Renewal {
     snapshot: Version,
 }
 
+/// What one owner is told at a time.
+#[derive(Default)]
+struct Round {
+    renewals: Vec<Renewal>,
+    /// Present if those are all of the snapshots that are open there.
+    settled: Option<Arc<Route>>,
+}
+
 impl OpenSnapshots {
     pub fn new(network: Weak<Network>) -> Self {
         Self { network, state: Mutex::default() }
@@ -64,6 +77,7 @@ impl OpenSnapshots {
         let mut state = lock(&self.state);
         let (old, pin) = state.open.get(&connection).map_or((false, None), |entry| (entry.old, entry.pin));
         state.open.insert(connection, OpenSnapshot { route: route.clone(), snapshot, old, pin });
+        state.unsettled.entry(route.id).and_modify(|it| it.1 = true).or_insert_with(|| (route.clone(), true));
         if !state.running {
             let network = self.network.clone();
             state.running = background::spawn_loop(move || run(&network)).is_ok();
@@ -79,17 +93,23 @@ impl OpenSnapshots {
         lock(&self.state).open.values().map(|it| it.route.clone()).collect()
     }
 
-    /// The pins to renew, or `None` if there are no open snapshots at all and the thread should end.
-    fn due(&self, network: &Network) -> Option<Vec<Renewal>> {
+    /// What each owner is to be told, or `None` if there is nothing left to look after and the thread should end.
+    fn due(&self, network: &Network) -> Option<HashMap<DatabaseId, Round>> {
         let mut state = lock(&self.state);
-        let mut due = Vec::new();
+        state.running = !state.open.is_empty() || !state.unsettled.is_empty();
+        let mut due = HashMap::<_, Round>::new();
         for (&connection, entry) in &mut state.open {
             if std::mem::replace(&mut entry.old, true) {
                 let pin = *entry.pin.get_or_insert_with(|| network.handle());
-                due.push(Renewal { connection, pin, route: entry.route.clone(), snapshot: entry.snapshot });
+                let renewal =
+                    Renewal { connection, pin, route: entry.route.clone(), snapshot: entry.snapshot };
+                due.entry(entry.route.id).or_default().renewals.push(renewal);
             }
         }
-        state.running = !state.open.is_empty();
+        for (database, (route, _)) in state.unsettled.extract_if(|_, (_, was_used)| !std::mem::take(was_used))
+        {
+            due.entry(database).or_default().settled = Some(route);
+        }
         state.running.then_some(due)
     }
 
@@ -104,22 +124,34 @@ fn run(network: &Weak<Network>) {
         thread::sleep(RENEW_EVERY);
         let Some(network) = network.upgrade() else { return };
         let Some(mut due) = network.open_snapshots.due(&network) else { return };
+        let start = |rounds: Vec<Round>| {
+            let network = network.clone();
+            background::spawn(move || rounds.into_iter().for_each(|round| round.send(&network)))
+        };
+        // These wait for no answer, so one thread does for any number.
+        let unpinned = Vec::from_iter(due.extract_if(|_, it| it.renewals.is_empty()).map(|(_, round)| round));
+        if !unpinned.is_empty() {
+            _ = start(unpinned);
+        }
         // An owner that is out of reach takes seconds to give up on, and must not hold up another's pins.
         renewing.retain(|_, thread| !thread.is_finished());
-        due.sort_unstable_by_key(|renewal| renewal.route.id);
-        for renewals in due.chunk_by(|a, b| a.route.id == b.route.id) {
-            if let Entry::Vacant(entry) = renewing.entry(renewals[0].route.id) {
-                let (network, renewals) = (network.clone(), renewals.to_vec());
-                let renew = move || {
-                    for renewal in renewals {
-                        // A renewal that came after the end would keep the snapshot for nobody.
-                        if network.open_snapshots.is_wanted(&renewal) {
-                            Remote::renew(network.clone(), renewal.route, renewal.pin, renewal.snapshot);
-                        }
-                    }
-                };
-                _ = background::spawn(renew).map(|it| entry.insert(it));
+        for (database, round) in due {
+            if let Entry::Vacant(entry) = renewing.entry(database) {
+                _ = start(vec![round]).map(|it| entry.insert(it));
             }
+        }
+    }
+}
+
+impl Round {
+    fn send(self, network: &Arc<Network>) {
+        // A renewal that came after the end would keep the snapshot for nobody.
+        for renewal in self.renewals.into_iter().filter(|it| network.open_snapshots.is_wanted(it)) {
+            Remote::renew(network.clone(), renewal.route, renewal.pin, renewal.snapshot);
+        }
+        if let Some(route) = self.settled {
+            Remote::new(network.clone(), route, Handle::PROCESS)
+                .tell(&transaction::Request::End { blamed: None });
         }
     }
 }

@@ -17,7 +17,8 @@ use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Clock, Options};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::PackStore;
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 use tracing::{Instrument, debug_span};
 
 use self::gaps::Gaps;
@@ -86,6 +87,8 @@ pub struct Node {
     gaps: Gaps,
     oldest_running: OldestRunning,
     client_sessions: AtomicU64,
+    /// When the chores last went through all owners.
+    last_tick: watch::Sender<Option<Instant>>,
 }
 
 impl Node {
@@ -183,6 +186,7 @@ impl Node {
             gaps: Gaps::default(),
             oldest_running: OldestRunning::default(),
             client_sessions: AtomicU64::new(0),
+            last_tick: watch::Sender::new(None),
         })
     }
 
@@ -304,7 +308,14 @@ impl Node {
             self.allow_short_terms_if_useful();
             self.gaps.recount(&self.owners.serving());
             self.owners.tick();
+            self.last_tick.send_replace(Some(Instant::now()));
         }
+    }
+
+    /// Returns unless the chores have come to a stop. They share one task, which takes each owner's lock every second.
+    pub async fn see_chores_run(&self) {
+        let is_fresh = |tick: &Option<Instant>| tick.is_none_or(|it| it.elapsed() < Duration::from_secs(5));
+        _ = self.last_tick.subscribe().wait_for(is_fresh).await;
     }
 
     async fn keep_reporting(&self) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagefold_protocol::{At, Refusal};
+use pagefold_protocol::{At, Handle, ProtocolVersion, Refusal};
 
 use super::Owner;
 use super::holders::Holder;
@@ -18,6 +18,20 @@ use crate::stages::Path;
 impl Owner {
     /// Carries out a step, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, limits: Limits, step: Step, reply: Reply) {
+        let takes_snapshot = matches!(
+            step,
+            Step::Read(Read::Begin { at: At::Latest, .. })
+                | Step::Turn(
+                    Turn::Begin { .. }
+                        | Turn::BeginWithRows { .. }
+                        | Turn::Lock { .. }
+                        | Turn::LockFor { .. }
+                )
+        );
+        // An earlier client would never settle.
+        if takes_snapshot && reply.version >= ProtocolVersion::V6 {
+            self.reader.unsettle(caller.peer);
+        }
         self.work_time.count(|| match step {
             Step::Read(Read::Begin { at: At::Latest, .. })
             | Step::Turn(Turn::Begin { .. } | Turn::BeginWithRows { .. })
@@ -145,6 +159,7 @@ impl Owner {
                 state.sequencer.pass_lock(caller.into(), Caller { handle, ..caller }.into(), now());
                 self.proceed(state);
             }
+            Notice::End { .. } if caller.handle == Handle::PROCESS => self.reader.settle(caller.peer),
             Notice::End { blamed } => {
                 self.withdraw_deferred(caller);
                 let mut state = self.state_after_request_of(caller);

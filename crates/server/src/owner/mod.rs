@@ -305,6 +305,7 @@ impl Owner {
 
     /// Forgets a client process whose connection has ended. Its pins run their time, since it may be back.
     pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
+        self.reader.settle(peer);
         let mut state = self.state.lock();
         // A client whose grant has ended still listens, and could not ask what became of an abandoned commit.
         let mut unjudged = self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);

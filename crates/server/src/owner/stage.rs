@@ -17,7 +17,7 @@ use crate::budget::Charge;
 use crate::caller::Caller;
 use crate::limits::{Limits, too_large};
 use crate::reader::behind;
-use crate::uploads::Place;
+use crate::uploads::{Holding, Place};
 
 /// How many large commits one database takes in at a time.
 const MAX_UPLOADS: usize = 8;
@@ -39,6 +39,7 @@ pub struct Upload {
     bytes: u64,
     /// Those of its first batches, which stand for the pages that wait in memory to be packed.
     charges: Vec<Charge>,
+    holding: Holding,
     place: Place,
 }
 
@@ -171,12 +172,15 @@ impl Owner {
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
                 let staging = if is_new { staging.of_new_pages(MOST_DISCARDABLE) } else { staging };
-                Upload { staging, progress, bytes: 0, charges: Vec::new(), place }
+                let holding = charge.budget().uploads(false).holding_in(self.history.cell());
+                Upload { staging, progress, bytes: 0, charges: Vec::new(), holding, place }
             }
         };
-        let is_growing = upload.charges.iter().map(Charge::bytes).sum::<usize>() < MOST_BUFFERED;
+        let is_growing = upload.holding.bytes < MOST_BUFFERED;
+        let kept_free = if self.history.is_in_only_cell() { 0 } else { upload.holding.of_others() };
         // One that has all that it will ever keep must find room for each further batch, however long it goes on.
-        let Some(charge) = (if is_growing { charge.for_long(is_holder) } else { Some(charge) }) else {
+        let Some(charge) = (if is_growing { charge.for_long(kept_free, is_holder) } else { Some(charge) })
+        else {
             upload.abandon();
             return Err(Refusal::NoRoom);
         };
@@ -195,6 +199,7 @@ impl Owner {
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.progress.batches += 1;
         if is_growing {
+            upload.holding.add(charge.bytes());
             upload.charges.push(charge);
         }
         self.serving()?.uploads.insert(caller, upload);

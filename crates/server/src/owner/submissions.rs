@@ -49,6 +49,11 @@ impl<T> Submissions<T> {
         removed
     }
 
+    /// Whether any item fits a description.
+    pub fn has(&self, fits: impl Fn(&T) -> bool) -> bool {
+        self.queue.lock().iter().any(fits)
+    }
+
     /// Gives back memory.
     pub fn shrink(&self) {
         self.queue.lock().shrink_to_fit();

@@ -76,3 +76,23 @@ async fn a_writer_begins_at_the_version_that_a_reader_has_already_been_given() {
         assert_eq!(answer.snapshot().map(|it| it.version), Some(version), "{writer_hints:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_a_leader_has_left_does_not_wait_for_another_tenants_throttle() {
+    let (node, database) = start_with_database().await;
+    let (owner, throttle) = (node.owner(database).unwrap(), Arc::new(Throttle::default()));
+    throttle.charge(Duration::from_secs(1000));
+    let begin = |peer, throttle| {
+        let (sender, answers) = tokio::sync::mpsc::unbounded_channel::<Vec<u8>>();
+        let mut reply = Reply::new(Arc::new(sender), 1, ProtocolVersion::CURRENT);
+        reply.throttle = throttle;
+        let waiter = Waiter::new(Caller { peer: PeerId(peer), handle: Handle(0) }, reply, None);
+        (pagefold_sequencer::Request::Begin(WriterHints::default()), waiter, answers)
+    };
+    for (request, waiter, _) in (10..30).map(|peer| begin(peer, Some(throttle.clone()))) {
+        owner.submissions.push((request, waiter));
+    }
+    let (request, waiter, mut answers) = begin(9, None);
+    owner.submit(request, waiter);
+    tokio::time::timeout(Duration::from_millis(100), answers.recv()).await.expect("it waits").unwrap();
+}

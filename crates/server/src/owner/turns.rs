@@ -216,9 +216,11 @@ impl Owner {
         }
     }
 
-    /// Goes on with the submissions that one leader has left.
+    /// Goes on with the submissions that one leader has left. They wait for its `throttle` only if all have to wait anyway.
     async fn lead_later(self: Arc<Self>, throttle: Option<Arc<Throttle>>) {
-        if let Some(throttle) = throttle {
+        let is_due =
+            |(_, waiter): &(_, Waiter)| waiter.reply.throttle.as_ref().is_none_or(|it| it.delay().is_none());
+        if let Some(throttle) = throttle.filter(|_| !self.submissions.has(is_due)) {
             throttle.wait().await;
         }
         self.lead();

@@ -31,7 +31,7 @@ use self::pins::Pins;
 pub use self::prefetch::OPENING_BYTES;
 pub use self::writers::GrantedTurn;
 use crate::budget::Budget;
-use crate::caller::Caller;
+use crate::caller::{Caller, PeerId};
 use crate::refusal;
 
 /// What a reader can't learn from the versions themselves.
@@ -90,6 +90,16 @@ impl Reader {
 
     pub fn unpin(&self, caller: Caller) {
         self.pins.lock().release(&caller);
+    }
+
+    /// A process is taking a snapshot. Until it [settles](Self::settle), that is kept for as long as one that it had pinned.
+    pub fn unsettle(&self, peer: PeerId) {
+        self.pins.lock().unsettle(peer);
+    }
+
+    /// It has pinned each that it still has open, or has gone.
+    pub fn settle(&self, peer: PeerId) {
+        self.pins.lock().settle(peer);
     }
 
     /// How long until only the `window`, and clients that asked, keep what is old now from being collected.

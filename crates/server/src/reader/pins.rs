@@ -8,12 +8,14 @@ use pagefold_history::Pin;
 use pagefold_protocol::Refusal;
 
 use crate::budget::{Budget, Charge};
-use crate::caller::Caller;
+use crate::caller::{Caller, PeerId};
 
 /// How many seconds a caller's pin lasts without being renewed.
 const LIFETIME: u8 = 30;
 /// How many seconds a new snapshot is kept unasked. A client asks within half of that.
 const GRACE: u8 = 8;
+/// A process has pinned all that it began this many ticks before its newest snapshot.
+const UNPINNED: u8 = GRACE / 2 + 1;
 /// A client chooses its handles, so without a limit it could make a pin for each of billions.
 const MOST_HELD: usize = 100_000;
 /// What one is charged. That is several times its size, so that a tenant has too few to slow the tick.
@@ -25,6 +27,8 @@ pub struct Pins {
     held: HashMap<Caller, (Pin, u8, Charge)>,
     /// The first snapshot handed out in each tick. A pin keeps later versions too, so that covers the rest.
     recent: VecDeque<(Pin, u8)>,
+    /// The processes that have yet to say that they need none of those, with the ticks since they last began. They may be paused.
+    unsettled: HashMap<PeerId, u8>,
 }
 
 impl Pins {
@@ -47,11 +51,20 @@ impl Pins {
         Ok(())
     }
 
-    /// How much longer those brief pins last that may be older than `window`.
+    /// A process is taking a snapshot, and will say when it has pinned or ended that.
+    pub fn unsettle(&mut self, peer: PeerId) {
+        self.unsettled.insert(peer, 0);
+    }
+
+    pub fn settle(&mut self, peer: PeerId) {
+        self.unsettled.remove(&peer);
+    }
+
+    /// How much longer those brief pins last that may be older than `window`, if no process is paused.
     pub fn brief_beyond(&self, window: Duration) -> Duration {
         let mut ages = self.recent.iter().rev().map(|(_, age)| u64::from(*age));
         let youngest = ages.find(|age| age + 2 > window.as_secs());
-        Duration::from_secs(youngest.map_or(0, |age| u64::from(GRACE) + 2 - age))
+        Duration::from_secs(youngest.map_or(0, |age| u64::from(GRACE + 2).saturating_sub(age)))
     }
 
     pub fn holds(&self, caller: &Caller) -> bool {
@@ -72,6 +85,10 @@ impl Pins {
         self.recent.iter_mut().for_each(|(_, age)| *age += 1);
         self.held.retain(|_, (_, age, _)| *age <= LIFETIME);
         self.held.shrink_to(2 * self.held.len());
-        self.recent.retain(|(_, age)| *age <= GRACE);
+        self.unsettled.values_mut().for_each(|age| *age += 1);
+        self.unsettled.retain(|_, age| *age <= LIFETIME + UNPINNED);
+        self.unsettled.shrink_to(2 * self.unsettled.len());
+        let oldest = self.unsettled.values().map(|age| age + UNPINNED).fold(GRACE, u8::max);
+        self.recent.retain(|(_, age)| *age <= oldest);
     }
 }

@@ -126,6 +126,24 @@ async fn a_lock_can_be_reclaimed_from_the_next_owner_until_its_commit_is_durable
     assert!(!has_generation_after(8).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_durable_commit_is_acknowledged_while_another_of_its_write_is_sent_again() {
+    let (store, stores) = (Arc::<Counted>::default(), Stores::new());
+    let node = unannounced(&stores, "a", vec![store.clone()]);
+    node.announce().await.unwrap();
+    let mut client = Client::connect(&node, Arc::default());
+    let [fenced, sound] = [client.create("fenced").await, client.create("sound").await];
+    let ops = vec![pagefold_store::Op::Put(format!("db/{fenced}/head").into(), "another's".into())];
+    store.store.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+    *store.delays.lock() = [4000, 1].map(Duration::from_millis).into();
+    let began = tokio::time::Instant::now();
+    for database in [fenced, sound] {
+        client.send(Request::Transaction(database, Handle(0), Step::Commit(resize(1, 1))));
+    }
+    client.assert_saved().await;
+    assert_eq!((store.failed.load(Relaxed), began.elapsed().as_secs()), (1, 0));
+}
+
 #[tokio::test]
 async fn a_commit_that_the_store_never_took_is_to_be_sent_again() {
     let (store, stores) = (Arc::<Counted>::default(), Stores::new());
