@@ -38,7 +38,12 @@ still open. Three changes to the steering were tried, in three runs each on a bu
 The first changes nothing. The others trade timeouts for conflicts, and still fail over 5% of attempts. They would also end the locking of trees, and let a class whose transactions
 all conflict lose half of its attempts or more. A cure would have to spare a writer of pages the loss when a page that it has only passed through is changed.
 
-**Test.** `load/page_writers_starve`, which is expected to fail. It now turns off the reading of SQLite's memory to get its writers of pages. With a callback, they made 398 commits
+A count for each two seconds later showed two things. The losses are real, at 4 to 7% with a floor of 8 at a time, and at 40% with one of 32. But the timeouts came after the losses had
+ended: the class went on locking its trees for 14 s without one, since it forgets by commits, and made 20 a second. So a commit that has waited over 0.5 s now counts as eight, towards that
+and towards the 128. In five runs no wait then timed out, and the class made 4,100 to 5,600 commits, against 340 to 3,600 before. **About 5% of its attempts still lose,** which is the script's limit.
+To have commits of rows wait, if they would rewrite an interior page that a waiting writer has read, made no clear difference in one run, and was not kept.
+
+**Test.** `a_class_of_pages_whose_line_is_overlong_soon_finds_out_that_its_losses_have_ended`, and `load/page_writers_starve`, which is expected to fail. It now turns off the reading of SQLite's memory to get its writers of pages. With a callback, they made 398 commits
 and were busy 159 times, while 100 others made 16,597. On 0f4ad6b that was 425, 144 and 17,708. On a less busy machine it is often under 5%.
 
-**Cost.** None, since the scheduler has not changed.
+**Cost.** A class whose transactions all conflict, and whose line is that long, tries two at a time eight times as often, and so loses more attempts.

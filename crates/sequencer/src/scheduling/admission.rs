@@ -66,6 +66,9 @@ impl Scheduler {
             if writer.was_jammed && has_permit {
                 it.note_jam();
             }
+            if matches!(outcome, Outcome::Committed(_)) && writer.overlong_wait().is_some() {
+                it.hurry();
+            }
             it.leave(has_permit, outcome, &mut self.losses, now)
         });
         while let Some(next) = self.concurrency_limits.get_mut(&class).and_then(ConcurrencyLimit::admit_next)

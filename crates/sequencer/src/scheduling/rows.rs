@@ -167,7 +167,7 @@ impl Scheduler {
     }
 
     /// Whether a line has formed for one of a writer's range locks, which is to say more than one other.
-    fn has_line_for_lock(&self, id: WriterId) -> bool {
+    pub(super) fn has_line_for_lock(&self, id: WriterId) -> bool {
         let next = |leader| self.followers(leader).filter(|(_, wait)| matches!(wait, Wait::Lock(_)));
         next(id).flat_map(|first| std::iter::once(first).chain(next(first.0))).nth(1).is_some()
     }

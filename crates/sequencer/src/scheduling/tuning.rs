@@ -17,6 +17,8 @@ pub const RECENT: Duration = Duration::from_millis(500);
 pub const HEAD_START: Duration = Duration::from_millis(100);
 /// The same in a line for a permit or for ids, where all of a class may be waiting.
 pub const LONG_HEAD_START: Duration = Duration::from_secs(1);
+/// A transaction that has waited this long in all has that as a head start in each further line.
+pub const OVERLONG_WAIT: Duration = Duration::from_millis(500);
 
 /// How far a view is padded beyond the end of the file, so that its snapshot can move.
 pub mod headroom {
@@ -115,6 +117,8 @@ pub mod ids {
     pub const WINDOW_HEADROOM: usize = 4;
     /// It shrinks if so many holders right behind a commit are waiting for a lock, or for another table's ids.
     pub const HELD_UP_HOLDERS: usize = 2;
+    /// It is halved, down to this, when a holder commits who has waited overlong and has a line behind it for a row.
+    pub const NARROWED_WINDOW: usize = 8;
     /// It shrinks by one for each holder that is dropped, and takes this many commits to grow again.
     pub const COMMITS_FOR_EACH_DROP: usize = 64;
 
@@ -232,6 +236,8 @@ pub mod page_concurrency {
     /// After this many attempts without a loss, a concurrency limit that holds writers back for no reason opens quickly.
     pub const CALM: u32 = 128;
     pub const QUICK_STEP: f32 = 0.25;
+    /// Towards that, and towards the end of its locking of trees, a commit after an overlong wait counts as this many more.
+    pub const WEIGHT_OF_OVERDUE_COMMIT: u32 = 7;
 }
 
 /// Interior pages that are locked as if they were leaves.

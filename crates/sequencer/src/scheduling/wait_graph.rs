@@ -22,7 +22,8 @@ impl Scheduler {
     /// A writer's place in the queues of the lock table, or the one that it would have if it had to wait now.
     pub(super) fn rank(&mut self, id: WriterId, head_start: Duration, now: Instant) -> Rank {
         let queued = self.writers.get(&id).and_then(|writer| writer.queued);
-        queued.map_or_else(|| self.locks.next_rank(head_start, now), |queued| queued.rank)
+        let waited = self.writers.get(&id).and_then(Writer::overlong_wait).unwrap_or_default();
+        queued.map_or_else(|| self.locks.next_rank(head_start + waited, now), |queued| queued.rank)
     }
 
     /// Whether a writer has a request in the lock table that has not been granted.

@@ -9,6 +9,7 @@ use super::WriterId;
 use super::concurrency_limit::Class;
 use super::database_lock::Entry;
 use super::lock_table::{Lock, Rank, Resource};
+use super::tuning::OVERLONG_WAIT;
 use super::tuning::silence::{MOST_DOUBLINGS, MOST_LEASES, WHEN_EXCLUSIVE};
 
 /// The leaves that are remembered of one writer. They are only a sample, and it can ask for any number.
@@ -191,6 +192,11 @@ impl Writer {
 
     pub fn is_committing(&self) -> bool {
         self.commit_rank.is_some()
+    }
+
+    /// How long it has waited for others so far, if that is so long that it should go ahead of those who have not.
+    pub fn overlong_wait(&self) -> Option<Duration> {
+        Some(self.since - self.arrived).filter(|waited| *waited > OVERLONG_WAIT)
     }
 
     /// Remembers a leaf that it has asked for, and that leaf's tree.

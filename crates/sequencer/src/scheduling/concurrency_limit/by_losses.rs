@@ -42,6 +42,10 @@ impl ByLosses {
         self.limit as usize
     }
 
+    pub fn add_calm(&mut self, attempts: u32) {
+        self.streak = self.streak.saturating_add(attempts);
+    }
+
     /// Adjusts the limit for an attempt that has just ended.
     pub fn learn(&mut self, lost: bool, load: &Load, overall: &mut LossRate) {
         self.losses.note(lost);

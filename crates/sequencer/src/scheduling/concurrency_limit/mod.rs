@@ -17,6 +17,7 @@ use self::by_throughput::ByThroughput;
 pub use self::tree_escalation::TreeEscalation;
 use super::WriterId;
 use super::lock_table::Rank;
+use super::tuning::page_concurrency::WEIGHT_OF_OVERDUE_COMMIT;
 use super::tuning::row_concurrency::LONGEST_STALL;
 use super::wait_queue::WaitQueue;
 
@@ -144,6 +145,18 @@ impl ConcurrencyLimit {
         }
     }
 
+    /// The attempt which is ending has committed after an overlong wait. A class of pages that goes one at a time would take
+    /// minutes to find out that its losses have ended, so that counts as several.
+    pub fn hurry(&mut self) {
+        if let Steering::Pages(steering, escalation) = &mut self.steering
+            && !self.load.line.is_empty()
+        {
+            steering.add_calm(WEIGHT_OF_OVERDUE_COMMIT);
+            (0..WEIGHT_OF_OVERDUE_COMMIT)
+                .for_each(|_| escalation.learn(Outcome::Committed(Duration::ZERO), 1));
+        }
+    }
+
     /// Adjusts the limit for an attempt that has just ended, and takes its permit back if it had one.
     pub fn leave(&mut self, had_permit: bool, outcome: Outcome, overall: &mut LossRate, now: Instant) {
         match &mut self.steering {
@@ -158,6 +171,33 @@ impl ConcurrencyLimit {
         self.load.inside -= usize::from(had_permit);
         if had_permit && matches!(outcome, Outcome::Committed(_)) {
             self.last_progress = Some(now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scheduling::lock_table::LockTable;
+
+    #[test]
+    fn a_class_of_pages_whose_line_is_overlong_soon_finds_out_that_its_losses_have_ended() {
+        for is_overlong in [false, true] {
+            let (mut class, now) = (ConcurrencyLimit::new(Class::Pages(PageNo(2))), Instant::now());
+            let overall = &mut LossRate::default();
+            class.join(
+                WriterId { link: 0, handle: 0 },
+                LockTable::default().next_rank(Duration::ZERO, now),
+                now,
+            );
+            for outcome in [[Outcome::Lost; 200], [Outcome::Committed(Duration::ZERO); 200]].concat() {
+                class.load.inside += 1;
+                if is_overlong && outcome != Outcome::Lost {
+                    class.hurry();
+                }
+                class.leave(true, outcome, overall, now);
+            }
+            assert_eq!(class.limit() > 1, is_overlong);
         }
     }
 }

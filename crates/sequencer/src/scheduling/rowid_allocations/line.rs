@@ -189,6 +189,10 @@ impl Line {
         self.window.note_commit(self.slots.len(), is_too_long);
     }
 
+    pub fn shorten(&mut self) {
+        self.window.halve();
+    }
+
     pub fn release(&mut self, writer: WriterId, commit: Option<Version>, now: Instant, news: &mut News) {
         self.last_commit = commit.unwrap_or(self.last_commit);
         let Some(place) = self.place_of(writer) else { return };

@@ -219,6 +219,13 @@ impl RowidAllocations {
         }
     }
 
+    /// Narrows the windows of the tables in which a writer has an allocation.
+    pub fn shorten_lines_of(&mut self, writer: WriterId) {
+        for table in self.writers.get(&writer).into_iter().flat_map(|it| &it.tables) {
+            self.lines.entry(*table).and_modify(Line::shorten);
+        }
+    }
+
     /// Takes a writer's allocations back. If it has committed, [`RowidAllocations::settle`] then says which it used.
     pub fn release(&mut self, writer: WriterId, commit: Option<Version>, now: Instant) {
         for table in self.writers.remove(&writer).into_iter().flat_map(|it| it.tables) {

@@ -112,3 +112,30 @@ fn writers_of_a_class_that_thrashes_wait_in_order_and_hold_up_no_other_class() {
     db.roll_back(1);
     assert_eq!([5, 6].map(|writer| db.outcome(writer)), [Granted, Waiting]);
 }
+
+#[test]
+fn one_that_has_waited_long_for_a_row_goes_ahead_of_newcomers_in_its_next_line() {
+    let mut db = Database::with(1..=4);
+    assert_eq!([1, 2].map(|writer| db.lock(writer, 1..=1, LockMode::Exclusive)), [Granted, Waiting]);
+    db.pass(Duration::from_secs(1));
+    assert_eq!([3, 4].map(|writer| db.lock(writer, 2..=2, LockMode::Exclusive)), [Granted, Waiting]);
+    db.roll_back(1);
+    assert_eq!(db.lock(2, 2..=2, LockMode::Exclusive), Waiting);
+    db.roll_back(3);
+    assert_eq!([2, 4].map(|writer| db.outcome(writer)), [Granted, Waiting]);
+}
+
+#[test]
+fn a_line_for_ids_is_shortened_once_it_holds_up_a_long_line_for_a_row() {
+    for (wait, holders) in [(STEP, 30), (Duration::from_secs(1), 16)] {
+        let mut db = Database::with(1..=34);
+        let take_id =
+            |db: &mut Database, writer| db.allocation(writer, ORDERS, AllocationKind::InOrder, Some(1));
+        (1..=4).for_each(|writer| _ = db.lock(writer, 1..=1, LockMode::Exclusive));
+        db.pass(wait);
+        db.roll_back(1);
+        assert_eq!([take_id(&mut db, 2), db.commit(2, insert(ORDERS, 0))], [After(0), Committed]);
+        db.flush();
+        assert_eq!((5..=34).filter(|writer| take_id(&mut db, *writer) != Waiting).count(), holders);
+    }
+}
