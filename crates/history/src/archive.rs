@@ -447,7 +447,8 @@ impl Archive {
         self.cell(cell).reserved.fetch_add(bytes, Ordering::Relaxed);
         let weight = |it: &CellShare| it.reserved.load(Ordering::Relaxed) + it.unfolded();
         let of_cell = weight(self.cell(cell));
-        let [wanted, taken] = [of_cell, of_cell - bytes].map(|it| self.used(cell, it, weight));
+        let (wanted, taken) =
+            (self.used(cell, of_cell, weight), self.sum_beside(cell, of_cell - bytes, weight));
         let (is_spared, is_short) = (self.is_spared(cell, own + bytes), self.is_short(own + bytes));
         let reservation =
             Reservation { archive: self.clone(), cell, bytes, short: if is_short { bytes } else { 0 } };
