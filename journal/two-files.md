@@ -23,19 +23,16 @@ SQLite then still writes every file before any second phase, and the main databa
 and nothing else makes SQLite drop its cache. An attached database doesn't wait, because the main one would have committed before it.
 The first version asked again at the second phase whether another Pagefold database was written, and took its own closed journal for a yes. Random transactions showed that.
 
-## What no order can cure
+## After a crash
 
-The local file has committed once a file on this machine is gone, and any SQLite that opens it next goes by that alone. Ours has committed once a majority has it. A process that dies between the two leaves one saved
-(`client/crash_in_commit_saves_one_file`). The gap was the whole of the local writes and syncs, and is now one commit's round trip.
+The local file has committed once a file on this machine is gone. Ours has committed once a majority has it. A process can die between the two, in whatever order they come.
 
 | | |
 | --- | --- |
 | Delete first, then commit | The gap is as long, and an outage would fall into it too. |
 | Prepare at the owner, and let the deletion decide | If the client's machine died, every other writer would have to wait for it. |
-| Answer for the super-journal from the cluster, in recovery | Only a SQLite that opens the local file through our VFS would ask. Any other rolls back. |
+| **Answer for the super-journal from the cluster, in recovery** | First turned down, since only our own VFS would ask. [Then built](bugs/crash-in-commit-saves-one-file.md), for every connection of a process that has the extension. Any other SQLite still rolls back. |
 | Refuse a transaction that changes both | That is atomic, but moving rows to a local archive or outbox is ordinary use, and would stop working. |
-
-Only the design that was chosen has been built. If the main database is a local file under SQLite's own VFS, we don't hear of the deletion. Local files that were attached after ours then still commit after it.
 
 ## A holder that has changed nothing
 

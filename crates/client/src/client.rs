@@ -18,6 +18,9 @@ use crate::{Error, Settings, process_id};
 /// How many different settings a process keeps clients for, beyond those that are in use.
 const MAX_SHARED: usize = 16;
 
+/// Those clients, newest first. Not a mutex, which a fork could leave locked for ever.
+static CLIENTS: ArcSwapOption<Vec<Client>> = ArcSwapOption::const_empty();
+
 /// Sockets, routes and the page cache. Cloning is cheap.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
@@ -58,8 +61,6 @@ impl Client {
 
     /// The client that this process shares for these settings.
     pub fn shared(settings: Settings) -> Result<Self, Error> {
-        // Not a mutex, which a fork could leave locked for ever.
-        static CLIENTS: ArcSwapOption<Vec<Client>> = ArcSwapOption::const_empty();
         loop {
             let before = CLIENTS.load_full();
             let known = before.as_deref().map_or(&[][..], Vec::as_slice);
@@ -72,6 +73,10 @@ impl Client {
             let after = [Self::new(settings.clone())?].into_iter().chain(kept.cloned());
             CLIENTS.compare_and_swap(&before, Some(Arc::new(after.collect())));
         }
+    }
+
+    pub(crate) fn all_shared() -> Vec<Self> {
+        CLIENTS.load_full().as_deref().cloned().unwrap_or_default()
     }
 
     /// The state for the calling process, made afresh after a `fork`.

@@ -30,6 +30,7 @@ mod statement_prefetch;
 mod statement_stats;
 mod stats;
 mod storage;
+mod ticket;
 mod unsettled;
 pub mod usage;
 mod validation_mode;
@@ -62,6 +63,7 @@ pub use settings::{SCHEME, Settings, TLS_SCHEME};
 pub use standard_streams::fill_standard_streams;
 pub use statement_prefetch::Statements;
 pub use stats::Stats;
+pub use ticket::{Ticket, TicketKeeper};
 
 pub use write_predictor::Purpose;
 

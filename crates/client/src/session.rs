@@ -65,6 +65,7 @@ pub struct ClientSession {
     pub remote: Remote,
     pub writers: Writers,
     pub is_spared_lock: bool,
+    pub ticket_keeper: Option<crate::TicketKeeper>,
     /// That of the owner which gave the last snapshot.
     pub epoch: Epoch,
     /// It lasts as long as SQLite's cache does.
@@ -100,6 +101,7 @@ impl ClientSession {
             remote,
             writers: Writers::Many,
             is_spared_lock: false,
+            ticket_keeper: None,
             epoch: Epoch::default(),
             predictor: Predictor::default(),
             statement_prefetcher: StatementPrefetcher::default(),

@@ -12,7 +12,6 @@ pub const OPEN_READWRITE: c_int = 0x2;
 pub const OPEN_CREATE: c_int = 0x4;
 pub const OPEN_MAIN_DB: c_int = 0x100;
 pub const OPEN_MAIN_JOURNAL: c_int = 0x800;
-pub const OPEN_SUPER_JOURNAL: c_int = 0x4000;
 pub const OPEN_NOMUTEX: c_int = 0x8000;
 
 pub const FCNTL_FILE_POINTER: c_int = 7;

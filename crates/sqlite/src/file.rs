@@ -1,7 +1,7 @@
 //! The C side of an open file: SQLite's calls arrive here and leave as safe ones.
 
 use std::cell::Cell;
-use std::ffi::{CString, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
 use std::sync::{Mutex, TryLockError};
@@ -475,9 +475,15 @@ unsafe extern "C" fn unlock(file: *mut ffi::File, level: c_int) -> c_int {
 }
 
 /// Saves the commit that has waited for the deletion of its super-journal. The file must be an open database of ours.
-pub unsafe fn commit_last(file: *mut ffi::File) -> c_int {
+pub unsafe fn commit_last(file: *mut ffi::File, name: &CStr) -> c_int {
+    let commit = |database: &mut Database| {
+        database.connection.keep_tickets(Some(super_journal::ticket_keeper(name)));
+        let result = database.commit_last();
+        database.connection.keep_tickets(None);
+        result.inspect_err(|failure| super_journal::note_failure(name, failure))
+    };
     // SAFETY: the caller's promise.
-    unsafe { enter(file, ffi::IOERR_FSYNC, Database::commit_last) }
+    unsafe { enter(file, ffi::IOERR_FSYNC, commit) }
 }
 
 /// `argument` is that of `SQLITE_FCNTL_PRAGMA`.

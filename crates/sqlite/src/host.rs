@@ -322,11 +322,6 @@ impl Host {
         self.schemas().take_while(|schema| !schema.is_this_file()).filter(Schema::is_local_file)
     }
 
-    /// Those that commit after it.
-    pub fn later_files(&self) -> impl Iterator<Item = Schema<'_>> {
-        self.schemas().skip_while(|schema| !schema.is_this_file()).filter(Schema::is_local_file)
-    }
-
     /// Whether SQLite would abort the process if this file's commit were busy. With `SQLITE_DEBUG` it asserts that none of
     /// several is, and that a database in memory is not committed again when `COMMIT` is repeated.
     pub fn forbids_busy_sync(&self) -> bool {

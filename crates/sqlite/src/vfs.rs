@@ -14,7 +14,7 @@ use crate::api::{Api, optional};
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
 use crate::open::{self, Parameters};
-use crate::{alias, busy_handler, listed, super_journal};
+use crate::{alias, busy_handler, listed, local_vfs, super_journal};
 
 const NO_SUPER_JOURNAL: &str = "to commit to an attached database as well, SQLite needs a file in the \
     working directory in which the database was opened, or beside a listed file; make that writable, or commit to each database separately";
@@ -51,6 +51,7 @@ pub fn register(api: Api, files: Option<Files>) -> Result<(), &'static str> {
             return Err("Pagefold needs SQLite's \"unix\" VFS for temporary files");
         }
         if vfs.is_null() {
+            local_vfs::listen(api)?;
             // The services that are not named here are copied. They ignore which VFS calls them.
             let base = Vfs {
                 version: 2,
@@ -96,11 +97,7 @@ unsafe fn enter(
 /// A super-journal is named after the main database, but must be real: SQLite rolls an attached local
 /// file back after a crash only if it finds that name on the disk.
 fn is_local(name: &CStr) -> bool {
-    let name = name.to_bytes();
-    let is_super_journal = name.last_chunk::<12>().is_some_and(|end| {
-        end.starts_with(b"-mj") && end[9] == b'9' && end[3..].iter().all(u8::is_ascii_hexdigit)
-    });
-    open::is_path(name) || is_super_journal
+    open::is_path(name.to_bytes()) || super_journal::is_name(name.to_bytes())
 }
 
 /// The name that `xOpen` was given for a main database. SQLite keeps the parameters behind it.
@@ -162,9 +159,6 @@ unsafe extern "C" fn open(
                     // If this fails then so does the opening, which says what to change.
                     _ = alias::restore_folder(OsStr::from_bytes(name.to_bytes()).as_ref());
                 }
-                if flags & ffi::OPEN_CREATE != 0 && flags & ffi::OPEN_SUPER_JOURNAL != 0 {
-                    super_journal::note_made(name);
-                }
                 let code = open_locally()?;
                 if code != ffi::OK && !open::is_path(name.to_bytes()) {
                     return Err(Failure::new(code, NO_SUPER_JOURNAL));
@@ -184,13 +178,8 @@ unsafe extern "C" fn open(
 }
 
 unsafe extern "C" fn delete(vfs: *mut Vfs, path: *const c_char, sync_folder: c_int) -> c_int {
-    // SAFETY: SQLite passes our VFS and a name. A file that waits is in the middle of this thread's commit.
+    // SAFETY: SQLite passes our VFS and a name.
     unsafe {
-        let waiting = super_journal::take_waiting(CStr::from_ptr(path), sync_folder);
-        let code = waiting.map_or(ffi::OK, |file| file::commit_last(file));
-        if code != ffi::OK {
-            return code;
-        }
         enter(vfs, |_, local, _| {
             Ok(if is_local(CStr::from_ptr(path)) {
                 ((*local).delete)(local, path, sync_folder)

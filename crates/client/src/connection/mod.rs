@@ -385,6 +385,11 @@ impl Connection {
         result
     }
 
+    /// Sets who is given the ticket of each attempt to commit, before that is sent.
+    pub fn keep_tickets(&mut self, keeper: Option<crate::TicketKeeper>) {
+        self.session.ticket_keeper = keeper;
+    }
+
     /// Whether it has a snapshot that one of its own commits may or may not have followed.
     pub fn is_in_doubt(&self) -> bool {
         matches!(&self.state, State::Active(active) if active.is_in_doubt)

@@ -9,7 +9,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_format::{PageNo, PageSet};
 use pagefold_protocol::conditions::Conditions;
 use pagefold_protocol::rows::MOST_RANGES;
 use pagefold_protocol::transaction::{
@@ -23,7 +23,7 @@ use super::upload::Upload;
 use crate::busy::WaitForRoom;
 use crate::net::{Deadline, Outcome, Retry};
 use crate::unsettled::Sent;
-use crate::{At, BusyHandler, Error, cache};
+use crate::{At, BusyHandler, Error, Ticket, cache};
 
 /// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
 const CUT_OFF_PART_BYTES: u64 = 4 << 20;
@@ -312,6 +312,15 @@ impl TransactionContext<'_> {
             bases: file.read_set().bases(replaced.iter().map(PageNo)),
         };
         let commit = Commit { id, epoch, seen, footprint, writes, batches };
+        let attempt =
+            Sent { database: self.session.remote.database(), id, snapshot: file.snapshot().version, epoch };
+        if let Some(keep) = &mut self.session.ticket_keeper {
+            keep(&Ticket { name: self.session.remote.name().clone(), attempt }).map_err(|error| {
+                Error::Invalid(format!(
+                    "the commit could not be noted on this machine, so nothing was saved: {error}"
+                ))
+            })?;
+        }
         let network = &self.session.process.network;
         let mut deadline =
             network.deadline().with_work(network.timeout.saturating_mul(parts_cut_off(file, plan)));
@@ -330,16 +339,14 @@ impl TransactionContext<'_> {
             }
             Outcome::Answered(ref answer) if is_verdict(answer) => Ok(outcome),
             Outcome::Lost(_) | Outcome::Answered(_) | Outcome::Again(Retry::Recount(_)) => {
-                self.resolve(file, id, life.saturating_sub(sent.elapsed())).map(Outcome::Answered)
+                self.resolve(attempt, life.saturating_sub(sent.elapsed())).map(Outcome::Answered)
             }
             Outcome::Again(_) | Outcome::Failed(_) => Ok(outcome),
         }
     }
 
     /// Asks what has become of an attempt. Whatever keeps the answer away, that goes on until its `life` is over.
-    fn resolve(&mut self, file: &FileState, id: CommitId, life: Duration) -> Result<Answer, Error> {
-        let (database, epoch) = (self.session.remote.database(), self.session.epoch);
-        let attempt = Sent { database, id, snapshot: file.snapshot().version, epoch };
+    fn resolve(&mut self, attempt: Sent, life: Duration) -> Result<Answer, Error> {
         let (began, timeout) = (Instant::now(), self.session.process.network.timeout);
         let mut deadline = Deadline::after(life.max(timeout.saturating_mul(2)).saturating_add(timeout));
         // The owner's stopwatch may run a little slower than ours.

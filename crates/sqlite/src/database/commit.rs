@@ -108,9 +108,9 @@ impl Database {
             self.machine.distrust_cache();
             return Ok(());
         }
-        let is_ahead = |host: Host| host.later_files().any(|it| it.is_writing() && it.can_be_undone());
+        let can_follow = |it: Schema<'_>| it.is_local_file() && it.is_writing() && it.can_be_undone();
         // One that is known to fail does so now, while its transaction can stay open.
-        if self.host.is_some_and(is_ahead)
+        if self.host.is_some_and(|host| host.others().any(can_follow))
             && self.machine.check().is_ok()
             && !self.another_is_written()
             && !self.host.as_ref().is_some_and(may_be_half_undone)

@@ -168,6 +168,10 @@ impl Remote {
         self.route.id
     }
 
+    pub fn name(&self) -> &Name {
+        &self.route.name
+    }
+
     pub fn handle(&self) -> Handle {
         self.handle
     }

@@ -1,0 +1,103 @@
+//! Listening to SQLite's own VFS for super-journals. Any other name passes straight through.
+//!
+//! A connection whose main database is a local file makes its super-journal there, and any connection may be the first to
+//! open a file after a crash. Our own VFS hands local files to the same methods.
+
+use std::ffi::{CStr, c_char, c_int};
+use std::io::{self, Write};
+use std::sync::OnceLock;
+
+use crate::api::Api;
+use crate::ffi::{self, Vfs};
+use crate::file::{self, guard};
+use crate::super_journal;
+
+type Delete = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int) -> c_int;
+type Access = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int, *mut c_int) -> c_int;
+
+/// The methods that each listener stands in front of. A VFS may be a copy, so its address would not tell.
+static ORIGINALS: [OnceLock<(Api, Delete, Access)>; LISTENERS.len()] =
+    [const { OnceLock::new() }; LISTENERS.len()];
+
+macro_rules! listeners {
+    ($($index:literal)*) => { [$((delete::<$index>, access::<$index>)),*] };
+}
+/// One for each copy of SQLite.
+static LISTENERS: [(Delete, Access); 16] = listeners!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+
+/// Gets in front of each kind of the unix VFS, unless that has been done.
+pub fn listen(api: Api) -> Result<(), &'static str> {
+    // SAFETY: a registered VFS lives for ever, SQLite itself writes to it, and our library is never unloaded.
+    unsafe {
+        let kinds =
+            [c"unix", c"unix-excl", c"unix-dotfile", c"unix-none"].map(|it| api.vfs_find(it.as_ptr()));
+        let mut kinds = kinds.into_iter().filter(|it| !it.is_null()).peekable();
+        let Some((delete, access)) = kinds.peek().map(|&unix| ((*unix).delete, (*unix).access)) else {
+            return Ok(());
+        };
+        for (original, listener) in ORIGINALS.iter().zip(&LISTENERS) {
+            if original.set((api, delete, access)).is_ok() {
+                kinds.for_each(|kind| ((*kind).delete, (*kind).access) = *listener);
+                return Ok(());
+            }
+            if original.get().is_some_and(|it| it.0 == api) {
+                return Ok(());
+            }
+        }
+    }
+    Err("Pagefold cannot be loaded into more than 16 copies of SQLite in one process")
+}
+
+unsafe extern "C" fn delete<const INDEX: usize>(
+    vfs: *mut Vfs,
+    path: *const c_char,
+    sync_folder: c_int,
+) -> c_int {
+    let Some((_, delete, _)) = ORIGINALS[INDEX].get() else { return ffi::IOERR };
+    // SAFETY: SQLite passes a VFS and a name. A file that waits is in the middle of this thread's commit.
+    unsafe {
+        let name = CStr::from_ptr(path);
+        match super_journal::take_waiting(name, sync_folder).map_or(ffi::OK, |it| file::commit_last(it, name))
+        {
+            ffi::OK => delete(vfs, path, sync_folder),
+            code => code,
+        }
+    }
+}
+
+unsafe extern "C" fn access<const INDEX: usize>(
+    vfs: *mut Vfs,
+    path: *const c_char,
+    kind: c_int,
+    exists: *mut c_int,
+) -> c_int {
+    let Some((api, delete, access)) = ORIGINALS[INDEX].get() else { return ffi::IOERR };
+    // SAFETY: SQLite passes a VFS, a name and a place for the answer.
+    unsafe {
+        let (name, code) = (CStr::from_ptr(path), access(vfs, path, kind, exists));
+        if code != ffi::OK || !super_journal::is_name(name.to_bytes()) {
+            return code;
+        }
+        guard(ffi::IOERR_ACCESS, || {
+            if *exists == 0 {
+                super_journal::note_free(name);
+                return ffi::OK;
+            }
+            match super_journal::is_committed(name) {
+                Ok(true) => {
+                    // If this fails, the transaction's next file gets the same answer.
+                    delete(vfs, path, 1);
+                    *exists = 0;
+                    ffi::OK
+                }
+                // The opener of another of its files may have deleted it meanwhile.
+                Ok(false) => access(vfs, path, kind, exists),
+                Err(failure) => {
+                    api.log(failure.code, &failure.message);
+                    _ = writeln!(io::stderr(), "pagefold: {}", failure.message);
+                    failure.code
+                }
+            }
+        })
+    }
+}
