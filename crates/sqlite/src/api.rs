@@ -183,9 +183,22 @@ impl Api {
     /// Sets the callback of `sqlite3_profile`, which a build may leave out, but not the context that it hands back.
     /// The connection must be open.
     pub unsafe fn set_profile_callback(self, db: *mut Db, callback: *const c_void) {
+        // SAFETY: the caller's promise.
+        unsafe { self.profile(db, callback, self.profile(db, null(), null_mut())) };
+    }
+
+    /// `sqlite3_profile` itself. The connection must be open.
+    pub unsafe fn profile(self, db: *mut Db, callback: *const c_void, context: *mut c_void) -> *mut c_void {
         type Profile = Option<unsafe extern "C" fn(*mut Db, *const c_void, *mut c_void) -> *mut c_void>;
         // SAFETY: sqlite3ext.h gives this slot this signature, or null.
-        unsafe { self.routine::<Profile>(74).map(|set| set(db, callback, set(db, null(), null_mut()))) };
+        unsafe { self.routine::<Profile>(74).map_or(null_mut(), |set| set(db, callback, context)) }
+    }
+
+    /// `sqlite3_set_authorizer`, which a build may leave out. The connection must be open.
+    pub unsafe fn set_authorizer(self, db: *mut Db, callback: *const c_void, context: *mut c_void) {
+        type Authorize = Option<unsafe extern "C" fn(*mut Db, *const c_void, *mut c_void) -> c_int>;
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
+        unsafe { self.routine::<Authorize>(91).map(|set| set(db, callback, context)) };
     }
 
     /// A copy of `text` for SQLite to free, or null if memory has run out.

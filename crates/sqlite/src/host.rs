@@ -56,7 +56,10 @@ pub struct Schema<'a> {
 impl Host {
     /// `db` is the argument of `SQLITE_FCNTL_PDB` on `file`, which must outlive the result. This arms the tripwire.
     pub unsafe fn new(api: Api, db: *const *mut ffi::Db, file: *mut ffi::File) -> Option<Self> {
-        (!db.is_null()).then_some(Self { api, db, file }).inspect(Self::arm_tripwire)
+        let host = (!db.is_null()).then_some(Self { api, db, file }).inspect(Self::arm_tripwire)?;
+        // SAFETY: SQLite holds the connection's mutex, and is opening the file.
+        unsafe { tripwire::watch_preparations(api, host.db()) };
+        Some(host)
     }
 
     fn db(&self) -> *mut ffi::Db {
@@ -137,6 +140,13 @@ impl Host {
     pub fn has_tripwire(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
         unsafe { tripwire::is_armed(self.api, self.db()) }
+    }
+
+    /// Has a reset look too, for as long as a write that gives rows is open, other than one that is `ending`.
+    pub fn watch_resets(&self, ending: Option<usize>) {
+        let is_wanted = self.running().any(|it| it.writes() && it.returns_rows() && Some(it.id()) != ending);
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { tripwire::watch_resets(self.api, self.db(), is_wanted) }
     }
 
     /// Whether our callback can be put in front with this SQLite.

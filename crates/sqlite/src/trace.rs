@@ -19,7 +19,7 @@ use crate::file::guard;
 use crate::host::{self, Host, Statement};
 use crate::internals::{Hook, Internals};
 use crate::running::LastStarted;
-use crate::{ffi, file};
+use crate::{ffi, file, tripwire};
 
 /// The events that we always listen to.
 const EVENTS: c_uint = ffi::TRACE_STMT | ffi::TRACE_PROFILE;
@@ -160,6 +160,7 @@ pub unsafe fn listen_again(api: Api, db: *mut ffi::Db, host: &Host) -> Option<()
     let events = theirs.events & !(ffi::TRACE_LEGACY as u8) | EVENTS as u8;
     // SAFETY: a relay takes any event, and the statements are this connection's.
     unsafe {
+        tripwire::watch_resets(api, db, false);
         // Setting a trace callback cancels that of `sqlite3_profile`, but only in that no statement is timed any more.
         if c_uint::from(theirs.events) & (ffi::TRACE_PROFILE | ffi::TRACE_LEGACY_PROFILE) == 0 {
             api.set_profile_callback(db, ptr::null());
@@ -168,6 +169,7 @@ pub unsafe fn listen_again(api: Api, db: *mut ffi::Db, host: &Host) -> Option<()
         place.set(db, Hook { callback: RELAYS[index] as usize, events });
         host.running().filter(|it| it.sql().is_some()).for_each(|it| place.ask_for_end(it.raw()));
     }
+    host.watch_resets(None);
     Some(())
 }
 

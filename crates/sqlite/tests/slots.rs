@@ -6,7 +6,8 @@ use std::process::{Command, Stdio};
 const API: &str = include_str!("../src/api.rs");
 
 /// The functions that take any number of arguments or may be missing, and so can't be in the list: each by its type's name there.
-const UNLISTED: [(&str, &str); 9] = [
+const UNLISTED: [(&str, &str); 10] = [
+    ("Authorize", "set_authorizer"),
     ("Serialize", "serialize"),
     ("Deserialize", "deserialize"),
     ("WalHook", "wal_hook"),

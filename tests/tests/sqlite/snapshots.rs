@@ -81,8 +81,11 @@ fn a_snapshot_that_is_kept_unseen_gives_no_row_and_lasts_one_statement() {
     db.run("CREATE VIRTUAL TABLE temp.zones USING rtree(id, west, east); INSERT INTO zones VALUES (1, 1, 2)");
     db.run("BEGIN; SELECT n FROM t");
     db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
-    // SAFETY: the connection is open. Without the extension's progress handler, the next statement goes unheard.
-    unsafe { rusqlite::ffi::sqlite3_progress_handler(db.handle(), 0, None, std::ptr::null_mut()) };
+    // SAFETY: the connection is open. Without the extension's progress handler and authorizer, the next statement goes unheard.
+    unsafe {
+        rusqlite::ffi::sqlite3_progress_handler(db.handle(), 0, None, std::ptr::null_mut());
+        rusqlite::ffi::sqlite3_set_authorizer(db.handle(), None, std::ptr::null_mut());
+    }
     db.execute_batch("UPDATE OR ROLLBACK zones SET west = 9").unwrap_err();
     assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::Read));
 

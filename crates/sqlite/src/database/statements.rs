@@ -150,6 +150,9 @@ impl Database {
     pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
         host.arm_tripwire();
+        if event != Event::Row && statement.writes() && statement.returns_rows() {
+            host.watch_resets((event == Event::End).then(|| statement.id()));
+        }
         if event == Event::Start && host.autocommit() {
             self.named = self.beginnings.hear(statement);
             self.transaction += 1;

@@ -6,6 +6,7 @@ use std::ffi::c_void;
 use std::ptr::{null, null_mut};
 
 use super::progress;
+use super::spare_hook::{self, SpareHook};
 use crate::ffi;
 use crate::query::Scratch;
 
@@ -17,6 +18,7 @@ pub struct Places {
     progress: Option<usize>,
     pub tripwire: Option<progress::Place>,
     profile: Option<usize>,
+    spare: [Option<spare_hook::Place>; 2],
     commit_and_rollback: [usize; 2],
 }
 
@@ -27,7 +29,7 @@ impl Places {
         let marks = [0, 1, 2, 3, 4, 5].map(|at| (&raw const MARKS[at]).cast::<c_void>());
         // SAFETY: the hooks are removed before anything could call them. Nothing outside the connection's own allocation
         // is read, and SQLite has zeroed all of that.
-        let ([update, wal, progress, profile, commit, rollback], tripwire) = unsafe {
+        let ([update, wal, progress, profile, commit, rollback], tripwire, spare) = unsafe {
             let set = |[update, wal, progress, profile, commit, rollback]: [*const c_void; 6]| {
                 api.update_hook(db, update, null_mut());
                 api.wal_hook(db, wal, null_mut());
@@ -41,7 +43,18 @@ impl Places {
             let places = marks.map(|mark| (0..words).find(|at| word(db, *at) == mark.addr()));
             let tripwire = places[2].and_then(|word| progress::Place::prove(db, word));
             set([null(); 6]);
-            (places, tripwire)
+            let spare = [SpareHook::Profile, SpareHook::Authorizer].map(|kind| {
+                let set = |hook, context| match kind {
+                    SpareHook::Profile => _ = api.profile(db, hook, context),
+                    SpareHook::Authorizer => api.set_authorizer(db, hook, context),
+                };
+                set(marks[0], db.cast());
+                let at = (0..words).find(|at| word(db, *at) == marks[0].addr());
+                let place = at.and_then(|at| spare_hook::Place::prove(kind, db, at));
+                set(null(), null_mut());
+                place
+            });
+            (places, tripwire, spare)
         };
         Some(Self {
             update: update?,
@@ -49,6 +62,7 @@ impl Places {
             progress,
             tripwire,
             profile,
+            spare,
             commit_and_rollback: [commit?, rollback?],
         })
     }
@@ -56,7 +70,13 @@ impl Places {
     /// The contract is that of [`Places::has_hook`].
     pub unsafe fn has_profile_callback(self, db: *mut ffi::Db) -> bool {
         // SAFETY: all connections of one SQLite have one layout.
-        self.profile.is_some_and(|at| unsafe { word(db, at) != 0 })
+        self.profile.is_some_and(|at| unsafe {
+            word(db, at) != 0 && !self.spare(SpareHook::Profile).is_some_and(|it| it.has_ours(db))
+        })
+    }
+
+    pub fn spare(self, kind: SpareHook) -> Option<spare_hook::Place> {
+        self.spare[kind as usize]
     }
 
     /// The connection must be of the SQLite in which this was found, and the caller must hold its mutex.

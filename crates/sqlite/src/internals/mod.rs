@@ -12,6 +12,7 @@
 //! - How many of its statements are running (`activity`), without a look at each that is prepared.
 //! - A getter for a connection's trace callback (`trace_hook`).
 //! - A progress handler that is called in each step, and leaves the application's alone (`progress`).
+//! - An authorizer and a profile callback that do the same (`spare_hook`).
 //! - Ways to fail a statement as it starts, and to keep `BEGIN IMMEDIATE` from `temp` (`program`).
 //! - A way to fail a `COMMIT` that comes to no file and to no callback (`violations`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
@@ -31,6 +32,7 @@ mod program;
 mod progress;
 mod proof;
 mod releases;
+mod spare_hook;
 mod structs;
 mod trace_hook;
 mod violations;
@@ -46,6 +48,7 @@ pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;
 pub use self::releases::certified_by_operator;
+pub use self::spare_hook::SpareHook;
 pub use self::trace_hook::Hook;
 pub use self::violations::forbid_commit;
 use crate::api::Api;
@@ -150,12 +153,31 @@ impl Internals {
 
     /// The SQLite of a connection that has our progress handler. The caller must hold its mutex.
     pub unsafe fn by_progress_handler(db: *mut ffi::Db) -> Option<(Api, progress::Place)> {
-        let mut all = std::iter::successors(FIRST.get(), |it| it.next.get());
-        // SAFETY: the caller's promise, and a table lives as long as its SQLite.
-        all.find_map(|it| unsafe {
-            let place = it.progress().filter(|place| place.has_ours(db))?;
-            Some((Api::new(std::ptr::with_exposed_provenance(it.sqlite))?, place))
-        })
+        // SAFETY: the caller's promise.
+        unsafe { Self::by_hook(db, |it| it.progress().filter(|place| place.has_ours(db))) }
+    }
+
+    /// The copy of SQLite whose place for a hook has ours in this connection. If two have the same place, its VFS decides.
+    unsafe fn by_hook<T>(db: *mut ffi::Db, place: impl Fn(&Self) -> Option<T>) -> Option<(Api, T)> {
+        let all = std::iter::successors(FIRST.get(), |it| it.next.get());
+        // SAFETY: a table lives as long as its SQLite, and every connection starts with its VFS.
+        unsafe {
+            let api = |it: &Self| Api::new(std::ptr::with_exposed_provenance(it.sqlite));
+            let mut fitting = all.filter_map(|it| Some((api(it)?, place(it)?)));
+            let (first, vfs) = (fitting.next()?, db.cast::<*mut ffi::Vfs>().read());
+            Some(fitting.find(|(api, _)| api.vfs_find((*vfs).name) == vfs).unwrap_or(first))
+        }
+    }
+
+    /// Where a connection has such a hook, if that is known.
+    pub fn spare_hook(&self, kind: SpareHook) -> Option<spare_hook::Place> {
+        self.hooks?.spare(kind)
+    }
+
+    /// The SQLite of a connection that has ours. The caller must hold its mutex.
+    pub unsafe fn by_spare_hook(kind: SpareHook, db: *mut ffi::Db) -> Option<Api> {
+        // SAFETY: the caller's promise.
+        unsafe { Some(Self::by_hook(db, |it| it.spare_hook(kind).filter(|place| place.has_ours(db)))?.0) }
     }
 
     /// The last of a connection's statements to have been prepared, if that can be told. The caller must hold its mutex.
