@@ -10,6 +10,9 @@ Another process found no row, and the commit was saved after that.
 **Fix.** There is one way to that error, and it is closed until the commit's life is over. Meanwhile the client asks twice a second, so a refusal that passes now gives the true outcome.
 An answer to the commit that is no verdict takes the same way.
 
+A commit that the server itself has abandoned needs no wait. It has arrived, and has been dropped, saved, or left to the next owner, which settles it before it serves. The first form of this fix waited there too,
+and the trials of failed requests then never came to an unknown outcome.
+
 We had guessed that a server which refuses the question would refuse the commit too. But the commit travels over the old link, which keeps its grant.
 
 **Test.** `outcomes/refused_question_leaves_commit_alive`, which fails without the fix.

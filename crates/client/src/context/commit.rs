@@ -330,6 +330,7 @@ impl TransactionContext<'_> {
             Err(error) => return Ok(Outcome::Failed(error)),
         };
         let sent = Instant::now();
+        self.session.remote.was_abandoned = false;
         let outcome = self.session.await_once(&request, !file.view().is_exact(), busy_handler, &mut deadline);
         self.advice.turn.note_answer();
         match outcome {
@@ -349,8 +350,12 @@ impl TransactionContext<'_> {
     fn resolve(&mut self, attempt: Sent, life: Duration) -> Result<Answer, Error> {
         let (began, timeout) = (Instant::now(), self.session.process.network.timeout);
         let mut deadline = Deadline::after(life.max(timeout.saturating_mul(2)).saturating_add(timeout));
-        // The owner's stopwatch may run a little slower than ours.
-        let expiry = life.saturating_add(timeout / 16);
+        // An owner abandons only what it will never order, or what it leaves to a successor, which settles that before it serves.
+        let expiry = match self.session.remote.was_abandoned {
+            true => Duration::ZERO,
+            // Its stopwatch may run a little slower than ours.
+            false => life.saturating_add(timeout / 16),
+        };
         loop {
             let error = match self.session.remote.ask_until(&attempt.question(), &mut deadline) {
                 Ok(answer) if is_verdict(&answer) => return Ok(answer),

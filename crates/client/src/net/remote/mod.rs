@@ -46,6 +46,8 @@ pub struct Remote {
     pub traffic: Traffic,
     /// What its commits are to keep.
     pub note: Option<Label>,
+    /// Whether a server has said that it stopped working on a request, since this was last cleared.
+    pub was_abandoned: bool,
     network: Arc<Network>,
     route: Arc<Route>,
     handle: Handle,
@@ -73,6 +75,7 @@ impl Remote {
         Self {
             traffic: Traffic::default(),
             note: None,
+            was_abandoned: false,
             network,
             route,
             handle,

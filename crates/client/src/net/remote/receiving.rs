@@ -101,7 +101,10 @@ impl Remote {
                 self.route.disown(link);
                 Outcome::Again(Retry::Outage(refusal.to_string()))
             }
-            Err(refusal @ Refusal::Abandoned) => Outcome::Lost(refusal.to_string()),
+            Err(refusal @ Refusal::Abandoned) => {
+                self.was_abandoned = true;
+                Outcome::Lost(refusal.to_string())
+            }
             Err(Refusal::Denied(reason)) if self.network.has_newer_token_than(link) => {
                 Outcome::Again(Retry::Outage(reason))
             }
