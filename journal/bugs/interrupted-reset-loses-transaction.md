@@ -8,10 +8,13 @@ FTS5 in SQLite 3.40 needs a page just then, and the application interrupts the w
 **Cause.** SQLite rolls back, Python ignores what a reset returns, and its `commit()` runs nothing outside a transaction.
 
 **Fix.** Our trace callback opens an empty transaction in its place, and now does so beside the application's: see [own-trace-callback-deafens](own-trace-callback-deafens.md).
-Still open on a connection that stays unheard.
-[failed-operations.md](../failed-operations.md#a-module-that-reads-as-a-statement-ends) has what else was tried.
 
-**Test.** `a_flush_that_fails_at_a_reset_fails_the_commit_if_the_application_logs_its_statements`. What is left is shown by
-`client/interrupted_reset_loses_transaction`, which is expected to fail.
+A callback that was set while the statement was open still made its reset go unheard, since a reset runs no instruction. We had thought that SQLite has no other hook there. It does: it calls the callback of
+`sqlite3_profile` for any statement that it has timed, and only then looks at the trace callback. So ours takes that place while a write with rows is open, and puts the relay in front just in time.
 
-**Cost.** None of its own.
+**Still open** with `PAGEFOLD_SQLITE_INTERNALS=off`, or if the application uses `sqlite3_profile` too (`client/unheard_reset_loses_transaction`). Its public setter would replace the application's unseen.
+A local file loses an interrupted reset in the same way. [failed-operations.md](../failed-operations.md#a-module-that-reads-as-a-statement-ends) has what else was tried.
+
+**Test.** `a_flush_that_fails_at_a_reset_fails_the_commit_if_the_application_logs_its_statements`, and `client/interrupted_reset_loses_transaction`, which fails without the second fix.
+
+**Cost.** One more call as such a statement ends.

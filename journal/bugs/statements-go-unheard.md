@@ -17,9 +17,12 @@ A first plan armed it as a statement ended and removed it at the next start, whi
 An independent test found a hole in the first form. From 3.41 SQLite also calls the handler as it prepares, just once, which left the interval endless. We had guessed that to be rare,
 and any subquery does it. The interval now changes only inside a step (`loops/prepare_disarms_tripwire`).
 
-**Still open.** With a progress handler of its own, in plain mode, or in a build with none, a connection is as it was (`loops/unheard_beside_progress_handler`). SQLite has no third hook that each statement passes.
-To relay the application's handler too, we would have to count its instructions for it. A reset runs no instruction, so `client/interrupted_reset_loses_transaction` stays.
-So does `client/retraced_returning_holds_up_writers`: that statement has its snapshot before the handler is called, too late for a dry run.
+An application with a progress handler of its own stayed unheard (`loops/unheard_beside_progress_handler`). A connection that has no authorizer now gets ours, which does the same as a statement is prepared.
+It is set only as a file is opened. At other times SQLite may have put the application's aside, and we would overwrite its context. The snapshot's test below now removes that hook too.
+
+**Still open** if the application has taken both hooks, or `PAGEFOLD_SQLITE_INTERNALS` is `off` (`loops/unheard_with_no_hook_left`). With the progress handler alone, a write to a temporary R-tree that was prepared earlier is unheard too.
+SQLite has no hook that can't be replaced, and relaying more of them would not help, since all can be set with no statement in between.
+`client/retraced_returning_holds_up_writers` stays as well: that statement has its snapshot before the handler is called, too late for a dry run.
 
 **Test.** `client/finalized_begin_loses_name`, `unheard_exclusive_mode_keeps_header`, `unheard_rollback_keeps_snapshot`, `reset_counts_hide_blob`, `loops/plain_begin_inherits_name` and
 `reader_beside_temporary_r_tree_is_busy`. Each fails without the fix. `a_snapshot_that_is_kept_unseen_gives_no_row_and_lasts_one_statement` now removes the handler, to reach what it tests.
