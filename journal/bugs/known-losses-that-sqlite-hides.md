@@ -1,6 +1,7 @@
 # Four losses in which SQLite gives the extension no say
 
-**Found by** independent tests, and an independent reading of the journal. **All are still open.** The cures below were weighed from SQLite's source, and none was built.
+**Found by** independent tests, and an independent reading of the journal. The cures below were only weighed from SQLite's source. Later entries say what was built, for
+[the first](returned-row-is-not-saved.md), [the second](interrupted-reset-loses-transaction.md) and [the other two](statements-go-unheard.md).
 
 | test that is expected to fail | cause | cures |
 | --- | --- | --- |

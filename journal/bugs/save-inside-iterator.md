@@ -9,4 +9,11 @@
 **What was tried, and failed.** We ran the write under `BEGIN EXCLUSIVE` after it had lost, once or 20 times. That saved the same 51 rows: after a loss beside the open query, the `BEGIN` is itself busy.
 To take the lock before every write would put most requests in one line, and is no full cure. With `atomic` round each `save` all 300 were saved, but only 50 if the rival changed the next row.
 
-**Still open.** `programs/save_inside_iterator_is_left_half_done`, which is expected to fail.
+**Fix.** Django's backend puts the rest of an open query's rows aside before a write. A connection from `pagefold.connect` does so only once a write has been refused the lock, and then sends that write again.
+It stops at 256 MiB, since a query may have no end. A loop that meets no other writer costs nothing more.
+
+**Still open** on other connections (`loops/bare_loop_is_left_half_done`), and in plain mode or on an attached database, where the write takes no lock. The extension can't put rows aside by itself. To step a statement overwrites
+the text that `sqlite3_column_text` has handed out: in a trial, a pointer to the first row's value showed the second's. A loop in C binds that very pointer to its write, and would save the wrong value.
+To move the cursor to the newer version would show one query two versions, and this script's loop would never end.
+
+**Test.** `programs/save_inside_iterator_is_left_half_done`, which fails without the fix.

@@ -14,7 +14,7 @@ from datetime import datetime
 from typing import Any, ParamSpec, TypeVar, cast, overload
 from urllib.parse import quote, urlencode
 
-from . import _attempt, _cursors, _locking
+from . import _attempt, _cursors, _locking, _spooling
 from ._attempt import AlreadySavedError, is_busy, note_effects
 from ._load import EXTENSION, load
 from ._locking import lock_transactions, reading
@@ -53,12 +53,13 @@ def uri(name: object, **parameters: object) -> str:
 
 
 def connect(name: object, **options: Any) -> sqlite3.Connection:
-    """An ordinary `sqlite3.Connection` to a database.
+    """A `sqlite3.Connection` to a database.
 
     It takes `at`, `version`, `staleness`, `writers`, `url`, `token` and `mode`. The rest go to `sqlite3.connect`.
     """
     parameters = {key: options.pop(key) for key in _PARAMETERS if key in options}
     options.setdefault("timeout", _locking.default_timeout())
+    options.setdefault("factory", _spooling.Connection)
     return cast(sqlite3.Connection, sqlite3.connect(uri(name, **parameters), uri=True, **options))
 
 

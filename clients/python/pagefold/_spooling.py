@@ -1,0 +1,142 @@
+"""Cursors that can put the rest of their rows aside, which ends their statements.
+
+A query with rows left keeps its connection on an old snapshot, where a write can be busy once anybody else has committed. A write
+with rows left has not been saved yet.
+"""
+
+import itertools
+import math
+import pickle
+import re
+import sqlite3
+import tempfile
+from collections import deque
+from typing import IO, Any, Self
+from weakref import WeakSet
+
+from . import _locking
+
+_ROWS_IN_A_BATCH = 1000
+_BYTES_IN_MEMORY = 2 << 20
+# A query may have no end.
+_MOST_BYTES = 256 << 20
+# The extension says this of a write that was refused the lock before it did anything.
+_OVERTAKEN = "another writer has committed since this one began"
+_RETURNING = re.compile(r"\bRETURNING\b", re.IGNORECASE)
+
+
+class SpoolingCursor(sqlite3.Cursor):
+    #: Batches of rows, each as a list or as its place in the file, and any error that has followed them.
+    _rest: deque[deque[Any] | int | Exception] | None = None
+    _file: IO[bytes] | None = None
+
+    def put_rest_aside(self, most_bytes: float = math.inf) -> None:
+        """Ends its query. The rows are still there to be fetched."""
+        rest = self._rest = self._rest or deque()
+        try:
+            while most_bytes > 0 and (rows := self._take(_ROWS_IN_A_BATCH)):
+                try:
+                    batch = pickle.dumps(rows)
+                except Exception:  # A converter may make any kind of value.
+                    rest.append(rows)
+                    most_bytes -= _BYTES_IN_MEMORY
+                    continue
+                file = self._file = self._file or tempfile.SpooledTemporaryFile(_BYTES_IN_MEMORY)
+                place = file.seek(0, 2)
+                most_bytes -= file.write(batch)
+                rest.append(place)
+        except Exception as error:
+            rest.append(error)
+            raise
+
+    def forget_rest(self) -> None:
+        if self._file:
+            self._file.close()
+        self._rest = self._file = None
+
+    def _take(self, count: int | None) -> deque[Any]:
+        """Rows as SQLite gives them. What a `row_factory` makes of them may not be fit for a file."""
+        factory, self.row_factory = self.row_factory, None
+        try:
+            return deque(super().fetchall() if count is None else super().fetchmany(count))
+        finally:
+            self.row_factory = factory
+
+    def __next__(self) -> Any:
+        if not (rest := self._rest):
+            return super().__next__()
+        if isinstance(rows := rest[0], Exception):
+            self.forget_rest()
+            raise rows
+        if isinstance(rows, int):
+            assert self._file
+            self._file.seek(rows)
+            rows = rest[0] = deque(pickle.load(self._file))
+        row = rows.popleft()
+        if not rows:
+            rest.popleft()
+        if not rest:
+            self.forget_rest()
+        return self.row_factory(self, row) if self.row_factory else row
+
+    def fetchone(self) -> Any:
+        return next(self) if self._rest else super().fetchone()
+
+    def fetchmany(self, size: int | None = None) -> list[Any]:
+        size = self.arraysize if size is None else size
+        return list(itertools.islice(self, size if size > 0 else None)) if self._rest else super().fetchmany(size)
+
+    def fetchall(self) -> list[Any]:
+        return list(self) if self._rest else super().fetchall()
+
+
+class _Cursor(SpoolingCursor):
+    def execute(self, sql: str, parameters: Any = (), /) -> Self:
+        db, others = self.connection, self._leave()
+        was_outside = not db.in_transaction
+        try:
+            super().execute(sql, parameters)
+        except sqlite3.OperationalError as error:
+            is_busy = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
+            if not (was_outside and others and is_busy and _OVERTAKEN in (_locking.ask(db, "PRAGMA pagefold_error") or "")):
+                raise
+            # The driver may have begun a transaction for it, which is still empty.
+            db.rollback()
+            while others:
+                others.pop().put_rest_aside(_MOST_BYTES)
+            super().execute(sql, parameters)
+        if self.description and not db.in_transaction and _RETURNING.search(sql) and _locking.is_write(sql):
+            # SQLite gives the rows first, and would not commit until the last had been fetched.
+            self._rest = deque(filter(None, [self._take(None)]))
+        elif self.description:
+            others.add(self)
+        return self
+
+    def executemany(self, sql: str, parameters: Any, /) -> Self:
+        self._leave()
+        return super().executemany(sql, parameters)
+
+    def close(self) -> None:
+        super().close()
+        self._leave()
+
+    def _leave(self) -> WeakSet[SpoolingCursor]:
+        """Its statement is over. Returns the connection's other cursors that may have rows left."""
+        self.forget_rest()
+        assert isinstance(self.connection, Connection)
+        self.connection.open_cursors.discard(self)
+        return self.connection.open_cursors
+
+
+class Connection(sqlite3.Connection):
+    """Saves a lone write before it gives any of its rows, and lets no open query keep one from being saved."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self.open_cursors: WeakSet[SpoolingCursor] = WeakSet()
+
+    def cursor(self, factory: Any = _Cursor) -> Any:
+        return super().cursor(factory)
+
+    def execute(self, sql: str, parameters: Any = (), /) -> Any:
+        return self.cursor().execute(sql, parameters)

@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+"""On a connection of our Python package, a row that a lone INSERT has given is not saved until the statement ends.
+
+This also checks that rows which were put aside are given just as the others are. See journal/bugs/returned-row-is-not-saved.md.
+"""
+
+from lib import must, serve, verdict, with_python_package
+
+PROGRAM = """
+    import sqlite3, threading, pagefold
+    sqlite3.register_converter('unpicklable', lambda text: (int(text), threading.Lock()))
+    db = pagefold.connect('shop', isolation_level=None, detect_types=sqlite3.PARSE_COLNAMES)
+    rival = pagefold.connect('shop', isolation_level=None)
+    db.row_factory = sqlite3.Row
+    db.execute('CREATE TABLE t(id INTEGER PRIMARY KEY, n)')
+    rows = db.execute('INSERT INTO t WITH q(i) AS (SELECT 1 UNION SELECT i + 1 FROM q LIMIT 2500) SELECT i, 0 FROM q RETURNING id')
+    assert rows.fetchone()['id'] == 1
+    if not rival.execute('SELECT * FROM t').fetchall():
+        raise SystemExit(print('unsaved'))
+    assert [row['id'] for row in [*rows.fetchmany(2), next(rows), *rows.fetchall()]] == list(range(2, 2501))
+    assert rows.fetchone() is None and rows.rowcount == 2500
+    rows.execute('UPDATE t SET n = 0 RETURNING id')
+    assert [tuple(row) for row in rows.execute('SELECT 7')] == [(7,)]
+
+    for column, id_of in ('id', lambda row: row['id']), ('id AS "id [unpicklable]"', lambda row: row[0][0]):
+        seen = []
+        for row in iter(db.execute(f'SELECT {column} FROM t').fetchone, None):
+            seen.append(id_of(row))
+            if len(seen) < 4:
+                rival.execute('UPDATE t SET n = n + 1 WHERE id = 1')
+                db.execute('UPDATE t SET n = n + 1 WHERE id = 1')
+        assert seen == list(range(1, 2501))
+    assert rival.execute('SELECT n FROM t WHERE id = 1').fetchall() == [(12,)]
+    print('saved')
+"""
+serve()
+outcome = must(with_python_package(PROGRAM))
+verdict(outcome != "saved", f"the row that had been given was {outcome}")
