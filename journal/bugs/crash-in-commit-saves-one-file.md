@@ -4,11 +4,11 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| The process died while the cluster committed, and the local file was rolled back. | SQLite undoes a file if its super-journal exists, and nothing told it of the cluster's commit. | Each attempt's *ticket* is added to the super-journal, and synced, before it is sent. When SQLite asks whether that file exists, the cluster is asked about the ticket. If the commit was saved, the super-journal is deleted, and the local files stay as they are. |
+| The process died while the cluster committed, and the local file was rolled back. | SQLite undoes a file if its super-journal exists, and nothing told it of the cluster's commit. | Each attempt's *voucher* is added to the super-journal, and synced, before it is sent. When SQLite asks whether that file exists, the cluster is asked about the voucher. If the commit was saved, the super-journal is deleted, and the local files stay as they are. |
 | The same followed `SQLITE_IOERR_FSYNC`. | SQLite rolled the local file back at once. | That rollback asks too. It fails while the outcome is unknown, and leaves the journal for the next use. |
 | With a local main database, a file that was attached after Pagefold's could fail after the cluster had committed. | The super-journal was deleted through SQLite's own VFS, so our commit could not wait for that. | `local_vfs.rs` stands in front of that VFS's `xAccess` and `xDelete`. The cluster now commits last in any order. |
 
-The ticket lies inside the super-journal, so the two go in one deletion. SQLite takes it for the name of a journal that does not exist. It has no address, since whoever could write one would be sent the reader's token.
+The voucher lies inside the super-journal, so the two go in one deletion. SQLite takes it for the name of a journal that does not exist. It has no address, since whoever could write one would be sent the reader's token.
 
 We had [turned this down](../two-files.md#after-a-crash) because only our own VFS would ask. But the extension can listen to SQLite's, and the next to open such a file is nearly always the application itself.
 

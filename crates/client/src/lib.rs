@@ -30,10 +30,10 @@ mod statement_prefetch;
 mod statement_stats;
 mod stats;
 mod storage;
-mod ticket;
 mod unsettled;
 pub mod usage;
 mod validation_mode;
+mod voucher;
 mod write_predictor;
 
 pub use admin::{Admin, Examination, Examinations};
@@ -63,7 +63,7 @@ pub use settings::{SCHEME, Settings, TLS_SCHEME};
 pub use standard_streams::fill_standard_streams;
 pub use statement_prefetch::Statements;
 pub use stats::Stats;
-pub use ticket::{Ticket, TicketKeeper};
+pub use voucher::{Voucher, VoucherKeeper};
 
 pub use write_predictor::Purpose;
 

@@ -65,7 +65,7 @@ pub struct ClientSession {
     pub remote: Remote,
     pub writers: Writers,
     pub is_spared_lock: bool,
-    pub ticket_keeper: Option<crate::TicketKeeper>,
+    pub voucher_keeper: Option<crate::VoucherKeeper>,
     /// That of the owner which gave the last snapshot.
     pub epoch: Epoch,
     /// It lasts as long as SQLite's cache does.
@@ -101,7 +101,7 @@ impl ClientSession {
             remote,
             writers: Writers::Many,
             is_spared_lock: false,
-            ticket_keeper: None,
+            voucher_keeper: None,
             epoch: Epoch::default(),
             predictor: Predictor::default(),
             statement_prefetcher: StatementPrefetcher::default(),

@@ -477,9 +477,9 @@ unsafe extern "C" fn unlock(file: *mut ffi::File, level: c_int) -> c_int {
 /// Saves the commit that has waited for the deletion of its super-journal. The file must be an open database of ours.
 pub unsafe fn commit_last(file: *mut ffi::File, name: &CStr) -> c_int {
     let commit = |database: &mut Database| {
-        database.connection.keep_tickets(Some(super_journal::ticket_keeper(name)));
+        database.connection.keep_vouchers(Some(super_journal::voucher_keeper(name)));
         let result = database.commit_last();
-        database.connection.keep_tickets(None);
+        database.connection.keep_vouchers(None);
         result.inspect_err(|failure| super_journal::note_failure(name, failure))
     };
     // SAFETY: the caller's promise.

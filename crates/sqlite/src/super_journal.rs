@@ -3,7 +3,7 @@
 //! SQLite writes and syncs each file in turn, and then commits them all by deleting the *super-journal*. Until then it can
 //! undo any local file from its journal, but our commit is final. So that waits for the deletion.
 //!
-//! The process may die between the two, or never learn the outcome. So each attempt's ticket is first added to the
+//! The process may die between the two, or never learn the outcome. So each attempt's voucher is first added to the
 //! super-journal. SQLite undoes a file only after it has asked whether that exists, and the cluster gives the answer.
 //! journal/two-files.md says what this can't cure.
 
@@ -16,11 +16,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::Failure;
-use pagefold_client::{Ticket, TicketKeeper};
+use pagefold_client::{Voucher, VoucherKeeper};
 
 use crate::ffi;
 
-/// Follows a ticket whose attempt is known not to have been saved.
+/// Follows a voucher whose attempt is known not to have been saved.
 const NOT_SAVED: &str = "pagefold-commit not saved";
 
 /// A rollback asks for each of its files. For this long after the cluster has given no answer, none waits for it again.
@@ -66,10 +66,10 @@ pub fn take_waiting(name: &CStr, sync_folder: c_int) -> Option<*mut ffi::File> {
     open.ok()??.1.filter(|_| sync_folder != 0)
 }
 
-/// Keeps the tickets of that commit. Every local file must have been synced, since it may be kept as it is.
-pub fn ticket_keeper(name: &CStr) -> TicketKeeper {
+/// Keeps the vouchers of that commit. Every local file must have been synced, since it may be kept as it is.
+pub fn voucher_keeper(name: &CStr) -> VoucherKeeper {
     let path = path(name).to_owned();
-    Box::new(move |ticket| append(&path, &ticket.to_string())?.sync_data())
+    Box::new(move |voucher| append(&path, &voucher.to_string())?.sync_data())
 }
 
 /// That commit has failed, and SQLite is about to roll back.
@@ -82,7 +82,7 @@ pub fn note_failure(name: &CStr, failure: &Failure) {
     }
 }
 
-/// Whether the cluster has saved the commit that a super-journal has the ticket of. False if it has none.
+/// Whether the cluster has saved the commit that a super-journal has the voucher of. False if it has none.
 pub fn is_committed(name: &CStr) -> Result<bool, Failure> {
     let refusal = |why: &str| {
         let path = path(name).display();
@@ -93,7 +93,7 @@ pub fn is_committed(name: &CStr) -> Result<bool, Failure> {
         );
         Failure::new(ffi::IOERR_ACCESS, message)
     };
-    let Some(ticket) = last_ticket(path(name)).map_err(|error| refusal(&error.to_string()))? else {
+    let Some(voucher) = last_voucher(path(name)).map_err(|error| refusal(&error.to_string()))? else {
         return Ok(false);
     };
     let doubt = IN_DOUBT.try_with(|doubt| doubt.borrow().clone()).ok().flatten();
@@ -101,7 +101,7 @@ pub fn is_committed(name: &CStr) -> Result<bool, Failure> {
     {
         return Err(refusal(&why));
     }
-    let was_saved = ticket.was_saved().map_err(|error| {
+    let was_saved = voucher.was_saved().map_err(|error| {
         note_doubt(name, &error.to_string());
         refusal(&error.to_string())
     })?;
@@ -122,8 +122,8 @@ fn append(path: &Path, entry: &str) -> io::Result<fs::File> {
     Ok(file)
 }
 
-/// An attempt is made only once the one before is known to have failed, and is sent only once its ticket is whole.
-fn last_ticket(path: &Path) -> io::Result<Option<Ticket>> {
+/// An attempt is made only once the one before is known to have failed, and is sent only once its voucher is whole.
+fn last_voucher(path: &Path) -> io::Result<Option<Voucher>> {
     let entries = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => read?,

@@ -385,9 +385,9 @@ impl Connection {
         result
     }
 
-    /// Sets who is given the ticket of each attempt to commit, before that is sent.
-    pub fn keep_tickets(&mut self, keeper: Option<crate::TicketKeeper>) {
-        self.session.ticket_keeper = keeper;
+    /// Sets who is given the voucher of each attempt to commit, before that is sent.
+    pub fn keep_vouchers(&mut self, keeper: Option<crate::VoucherKeeper>) {
+        self.session.voucher_keeper = keeper;
     }
 
     /// Whether it has a snapshot that one of its own commits may or may not have followed.

@@ -23,7 +23,7 @@ use super::upload::Upload;
 use crate::busy::WaitForRoom;
 use crate::net::{Deadline, Outcome, Retry};
 use crate::unsettled::Sent;
-use crate::{At, BusyHandler, Error, Ticket, cache};
+use crate::{At, BusyHandler, Error, Voucher, cache};
 
 /// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
 const CUT_OFF_PART_BYTES: u64 = 4 << 20;
@@ -314,8 +314,8 @@ impl TransactionContext<'_> {
         let commit = Commit { id, epoch, seen, footprint, writes, batches };
         let attempt =
             Sent { database: self.session.remote.database(), id, snapshot: file.snapshot().version, epoch };
-        if let Some(keep) = &mut self.session.ticket_keeper {
-            keep(&Ticket { name: self.session.remote.name().clone(), attempt }).map_err(|error| {
+        if let Some(keep) = &mut self.session.voucher_keeper {
+            keep(&Voucher { name: self.session.remote.name().clone(), attempt }).map_err(|error| {
                 Error::Invalid(format!(
                     "the commit could not be noted on this machine, so nothing was saved: {error}"
                 ))

@@ -11,16 +11,16 @@ use crate::net::Remote;
 use crate::unsettled::Sent;
 use crate::{Client, Error};
 
-/// Keeps the ticket of an attempt that is about to be sent. If that fails, it is not sent.
-pub type TicketKeeper = Box<dyn FnMut(&Ticket) -> io::Result<()> + Send>;
+/// Keeps the voucher of an attempt that is about to be sent. If that fails, it is not sent.
+pub type VoucherKeeper = Box<dyn FnMut(&Voucher) -> io::Result<()> + Send>;
 
 /// Names one attempt to commit. It has no address and no token, so a forged one can send neither anywhere.
-pub struct Ticket {
+pub struct Voucher {
     pub(crate) name: Name,
     pub(crate) attempt: Sent,
 }
 
-impl Ticket {
+impl Voucher {
     /// Whether the attempt was saved. If not, it never will be.
     ///
     /// The database is looked for in the clusters that this process has used, and in that of its environment.
@@ -57,20 +57,20 @@ impl Ticket {
     }
 }
 
-impl fmt::Display for Ticket {
+impl fmt::Display for Voucher {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Sent { database, id, snapshot, epoch } = self.attempt;
         write!(f, "pagefold-commit {id} {database} {snapshot} {epoch} {}", self.name)
     }
 }
 
-impl FromStr for Ticket {
+impl FromStr for Voucher {
     type Err = Box<dyn std::error::Error>;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let words: Vec<_> = text.splitn(6, ' ').collect();
         let ["pagefold-commit", id, database, snapshot, epoch, name] = words[..] else {
-            return Err("that is no ticket".into());
+            return Err("that is no voucher".into());
         };
         let attempt = Sent {
             database: database.parse()?,
