@@ -2,8 +2,8 @@
 """A process dies as the cluster saves a transaction that has also written a local file. A SQLite that has not loaded the
 extension is the next to open that file, and undoes its part.
 
-Cause: such a SQLite goes by the super-journal alone, and can't ask the cluster. See journal/two-files.md. The control, in which it
-has the extension, is `crash_in_commit_saves_one_file`."""
+Cause: such a SQLite goes by the super-journal alone, and can't ask the cluster. See journal/two-files.md.
+The control, in which it has the extension, is `crash_in_commit_saves_one_file`."""
 
 import os
 import signal

@@ -2,7 +2,8 @@
 """Without our Python package, a loop that writes outside a transaction as it reads a cursor is left half done once another
 changes a page that it has used.
 
-Cause: the cursor keeps the connection on its snapshot. See journal/bugs/save-inside-iterator.md. The control fetches its rows first.
+Cause: the cursor keeps the connection on its snapshot. See journal/bugs/save-inside-iterator.md.
+The control fetches its rows first.
 """
 
 from lib import CONTROL, attempt, connect, failed, serve, verdict

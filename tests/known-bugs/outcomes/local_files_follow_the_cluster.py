@@ -1,7 +1,8 @@
 """A transaction that also writes local files is saved by half, if its outcome is unknown or the main database is a local one.
 
 A forwarder swallows the commit or its answer. The process is then killed, or is told that the outcome is unknown. Its local file
-is looked at while the cluster is away, and again afterwards. In the last case a file that is attached after Pagefold's can't grow.
+is looked at while the cluster is away, and again afterwards.
+In the last case a file that is attached after Pagefold's can't grow.
 Cause: SQLite undid the local files whatever the cluster had done, and the extension did not hear its own VFS commit them.
 See journal/bugs/crash-in-commit-saves-one-file.md.
 """

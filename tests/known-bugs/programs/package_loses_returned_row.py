@@ -13,7 +13,8 @@ PROGRAM = """
     rival = pagefold.connect('shop', isolation_level=None)
     db.row_factory = sqlite3.Row
     db.execute('CREATE TABLE t(id INTEGER PRIMARY KEY, n)')
-    rows = db.execute('INSERT INTO t WITH q(i) AS (SELECT 1 UNION SELECT i + 1 FROM q LIMIT 2500) SELECT i, 0 FROM q RETURNING id')
+    rows = db.execute('INSERT INTO t WITH q(i) AS (SELECT 1 UNION SELECT i + 1 FROM q LIMIT 2500) '
+                      'SELECT i, 0 FROM q RETURNING id')
     assert rows.fetchone()['id'] == 1
     if not rival.execute('SELECT * FROM t').fetchall():
         raise SystemExit(print('unsaved'))
