@@ -18,8 +18,16 @@ pub const DAMAGED: &str = "it is damaged; restore it from a backup, or try sqlit
 /// How `integrity_check` begins what it finds in pages and trees. That comes before anything else.
 const OF_STRUCTURE: &str = "*** in database";
 
-/// Fails if the file is damaged, and otherwise returns the doubts, in words.
-pub fn check(path: &Path) -> anyhow::Result<Vec<String>> {
+/// A table that could not be shown to be sound.
+pub struct Doubt {
+    pub table: String,
+    pub why: String,
+    /// It could be checked, and no SQLite here finds it sound.
+    pub seems_damaged: bool,
+}
+
+/// Fails if the file is damaged for any SQLite.
+pub fn check(path: &Path) -> anyhow::Result<Vec<Doubt>> {
     let db = open(path)?;
     if scans::is_sound(&db, path) == Ok(true)
         || finding(&db, "integrity_check(1)").is_ok_and(|it| it.is_none())
@@ -40,12 +48,27 @@ pub fn check(path: &Path) -> anyhow::Result<Vec<String>> {
         if is_certain && !is_virtual && !db.prepare(&computed::query(&table))?.exists([])? {
             bail!("{DAMAGED}: {why}");
         }
-        doubts.push(format!(
-            "{table} could not be shown to be sound ({why}). That may only be for lack of the application's own SQLite, so \
-             run PRAGMA integrity_check in the application"
-        ));
+        // The application may fill a full-text index of another table as it likes.
+        let may_lag = why.contains("FTS4") && !db.table_exists(None, &*format!("{table}_content"))?;
+        let seems_damaged = is_certain
+            && !(may_lag || why.starts_with("unable to validate"))
+            && (is_virtual || !is_sound_for_system(path, &table));
+        doubts.push(Doubt { table, why, seems_damaged });
     }
     Ok(doubts)
+}
+
+/// The system's SQLite may be the application's. One before 3.44 checks no virtual table.
+fn is_sound_for_system(path: &Path, table: &str) -> bool {
+    let verdict = || {
+        let escaped =
+            String::from_iter(path.as_os_str().as_encoded_bytes().iter().map(|it| format!("%{it:02x}")));
+        let library = library::Library::choose(None)?;
+        let db = library.open(&format!("file:{escaped}?mode=ro&vfs=unix"))?;
+        db.execute("PRAGMA ignore_check_constraints = ON")?;
+        anyhow::Ok(db.text(&format!("PRAGMA {}", check_of(table)))?)
+    };
+    verdict().is_ok_and(|it| it == "ok")
 }
 
 fn open(path: &Path) -> rusqlite::Result<Connection> {

@@ -19,7 +19,7 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::process::geteuid;
 use tempfile::TempDir;
 
-use crate::soundness::{self, DAMAGED};
+use crate::soundness::{self, DAMAGED, Doubt};
 
 /// Files in which SQLite keeps a part of the truth about the file that they are named after.
 pub const SIDE_FILES: [&str; 2] = ["-wal", "-journal"];
@@ -31,8 +31,7 @@ pub struct Source {
     /// The user's file, or a private copy if it needed work.
     pub path: PathBuf,
     pub shape: Shape,
-    /// What could not be shown to be sound, in words.
-    pub doubts: Vec<String>,
+    pub doubts: Vec<Doubt>,
     /// The user's file, by its resolved path.
     pub original: PathBuf,
     seen: Vec<Option<Stamp>>,
@@ -154,7 +153,7 @@ impl Source {
 }
 
 /// Checks the file, and returns the database's shape and the doubts about it.
-fn check(path: &Path) -> anyhow::Result<(Shape, Vec<String>)> {
+fn check(path: &Path) -> anyhow::Result<(Shape, Vec<Doubt>)> {
     let doubts = soundness::check(path)?;
     let db = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     let header = Header::parse(&start_of(path)?).context(DAMAGED)?;

@@ -79,6 +79,11 @@ impl Admin {
         }
     }
 
+    /// The token that it sends.
+    pub fn token(&self) -> Result<Option<String>, Error> {
+        Ok(self.client.process()?.network.token().map(|token| token.0))
+    }
+
     /// What time it is in the cluster. Until its servers are upgraded to protocol version 6, this machine's clock stands in.
     pub fn present(&self) -> Result<admin::Present, Error> {
         match self.client.process()?.network.ask_if_known(Cluster::Present)? {

@@ -17,6 +17,16 @@ fn warnings(pagefold: &Pagefold, file: &str, name: &str) -> String {
     String::from_utf8(result.stderr).unwrap()
 }
 
+/// The same for a file that is refused by default.
+#[track_caller]
+fn warnings_once_trusted(pagefold: &Pagefold, file: &str, name: &str) -> String {
+    let mut import = pagefold.client(binary());
+    assert_refused(import.args(["import", file, name]), "seems damaged");
+    let result = import.arg("--trust-indexes").output().unwrap();
+    assert!(result.status.success(), "{result:?}");
+    String::from_utf8(result.stderr).unwrap()
+}
+
 /// Copies a file to `damaged`, with the first `key2` in it changed.
 fn damage_a_key(pagefold: &Pagefold, file: &str) {
     let mut bytes = fs::read(pagefold.path(file)).unwrap();
@@ -26,7 +36,7 @@ fn damage_a_key(pagefold: &Pagefold, file: &str) {
 }
 
 #[test]
-fn a_wrong_key_is_refused_in_a_plain_index_and_warned_of_in_a_computed_one() {
+fn a_wrong_key_is_refused_in_a_plain_index_and_unless_trusted_in_a_computed_one() {
     let pagefold = Pagefold::serve();
     let indexes = ["(k, made)", "(k) WHERE gone IS NULL", "(lower(k))", "(k, round(x, 2))", "(k, fee)"];
     for (number, index) in indexes.into_iter().enumerate() {
@@ -43,7 +53,10 @@ fn a_wrong_key_is_refused_in_a_plain_index_and_warned_of_in_a_computed_one() {
             0 => {
                 assert_refused(pagefold.client(binary()).args(["import", "damaged", "shop"]), "it is damaged")
             }
-            _ => assert!(warnings(&pagefold, "damaged", &format!("shop{number}")).contains("from index i")),
+            _ => assert!(
+                warnings_once_trusted(&pagefold, "damaged", &format!("shop{number}"))
+                    .contains("from index i")
+            ),
         }
     }
 }
@@ -58,6 +71,7 @@ fn a_damaged_full_text_index_is_warned_of() {
     for (module, damage) in damage {
         let sql = format!("CREATE VIRTUAL TABLE f USING {module}(a); INSERT INTO f VALUES ('x'); {damage}");
         local(&pagefold, module, "").run(&sql);
+        let warnings = if module == "fts4" { warnings_once_trusted } else { warnings };
         assert!(warnings(&pagefold, module, module).contains("f could not be shown to be sound"));
     }
 }

@@ -252,6 +252,10 @@ impl Network {
         }
     }
 
+    pub fn token(&self) -> Option<pagefold_protocol::Token> {
+        self.credentials.token().0
+    }
+
     /// Reads the token's file if that is due.
     pub(super) fn follow_token_file(&self) {
         if self.credentials.is_due() {

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use pagefold_client::{Admin, Client, Name};
 use walkdir::WalkDir;
 
-use super::retire;
+use super::{Manner, retire};
 use crate::each::Each;
 use crate::output;
 use crate::source::{self, ALL_SIDE_FILES};
@@ -18,12 +18,12 @@ use crate::source::{self, ALL_SIDE_FILES};
 /// A file with one of these is meant to be a database, so it is an error if it is none.
 const EXTENSIONS: [&str; 4] = ["db", "db3", "sqlite", "sqlite3"];
 
-pub fn import(folder: &Path, names: &str, retires: bool, each: &Each) -> anyhow::Result<()> {
+pub fn import(folder: &Path, names: &str, manner: Manner, each: &Each) -> anyhow::Result<()> {
     let (files, client) = (find(folder, names)?, Client::from_env()?);
     // A cluster that can't be reached is reported once, and not for each file.
     Admin::new(client.clone()).list()?;
     each.run(files.into_iter().collect(), |name, file| {
-        import_once(&file, &name.parse()?, retires, &client).with_context(|| file.display().to_string())
+        import_once(&file, &name.parse()?, manner, &client).with_context(|| file.display().to_string())
     })
 }
 
@@ -88,14 +88,14 @@ fn is_dangling(link: &Path) -> bool {
     link.try_exists().map_or_else(|error| error.raw_os_error() == Some(nix::libc::ELOOP), |exists| !exists)
 }
 
-fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyhow::Result<String> {
+fn import_once(file: &Path, name: &Name, manner: Manner, client: &Client) -> anyhow::Result<String> {
     let note = super::note_for(file)?;
     if let Some(first) = super::first_note(client, name) {
         ensure!(
             first == Some(note),
             "the database exists, and was not imported from the file as that is now"
         );
-        retires.then(|| super::retire_imported(file, name, first)).transpose()?;
+        manner.retire.then(|| super::retire_imported(file, name, first)).transpose()?;
         return Ok("already imported".into());
     }
     ensure!(
@@ -103,7 +103,7 @@ fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyh
         "the database exists and is left as it is, but its first commit has expired, so nothing shows that it came from this \
          file; if it did, move the file away"
     );
-    let (source, tables, retiring) = super::prepare(file, retires)?;
+    let (source, tables, retiring) = super::prepare(file, manner)?;
     super::copy(&source, client.clone(), name, Some(note), &ProgressBar::hidden())?;
     super::retire(&source, retiring, name)?;
     let is_exact = tables.with_other_keys.is_empty() || super::has_exact_ids(name);

@@ -14,6 +14,7 @@ use pagefold_format::{Label, Version, header};
 use crate::each::Each;
 use crate::options::{admin, busy_handler};
 use crate::output;
+use crate::soundness::Doubt;
 use crate::source::{self, Source};
 use retire::Retiring;
 
@@ -32,34 +33,43 @@ pub struct Args {
     /// The database, which must be new or empty. For a folder, a prefix such as tenants, or a pattern such as
     /// 'tenants/*', in which * is a file's path without .db or .sqlite
     name: Option<String>,
+    #[command(flatten)]
+    manner: Manner,
+    #[command(flatten, next_help_heading = "For a folder")]
+    each: Each,
+}
+
+#[derive(clap::Args, Clone, Copy)]
+struct Manner {
     // Gains an error, and not writes to the old file, for a program that misses Pagefold. That was not
     // measured. Off because it overwrites the original, which a first try should not touch. Turn it on when
     // you move a program over for good. See journal/unchanged-programs.md.
     /// Then copy the file to FILE.imported, and overwrite it with a note, so that no program can go on using it
     #[arg(long)]
     retire: bool,
-    #[command(flatten, next_help_heading = "For a folder")]
-    each: Each,
+    /// Take a computed or full-text index that seems damaged, since the application's own SQLite finds it sound
+    #[arg(long)]
+    trust_indexes: bool,
 }
 
-pub fn run(Args { file, name, retire, each }: Args) -> anyhow::Result<()> {
+pub fn run(Args { file, name, manner, each }: Args) -> anyhow::Result<()> {
     let imported = if file.is_dir() {
-        folder::import(&file, name.as_deref().unwrap_or("*"), retire, &each)
+        folder::import(&file, name.as_deref().unwrap_or("*"), manner, &each)
     } else {
-        import(&file, &name.context("name the new database: pagefold import FILE NAME")?.parse()?, retire)
+        import(&file, &name.context("name the new database: pagefold import FILE NAME")?.parse()?, manner)
     };
     imported.with_context(|| format!("cannot import {}", file.display()))
 }
 
-fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
+fn import(file: &Path, name: &Name, manner: Manner) -> anyhow::Result<()> {
     let checking = output::spinner("checking");
-    let note = retires.then(|| note_for(file)).transpose()?;
+    let note = manner.retire.then(|| note_for(file)).transpose()?;
     if note.is_some() && first_note(&Client::from_env()?, name).flatten() == note {
         drop(checking);
         retire_imported(file, name, note)?;
         return output::print(format!("Retired the file, which had been imported as {name}."));
     }
-    let (source, tables, retiring) = prepare(file, retires)?;
+    let (source, tables, retiring) = prepare(file, manner)?;
     drop(checking);
     let progress = output::progress("importing", source.shape.file_size());
     let version = copy(&source, Client::from_env()?, name, note, &progress)?;
@@ -85,17 +95,27 @@ struct Tables {
 }
 
 /// The checked file, its tables, and its lock if it is to be retired.
-fn prepare(file: &Path, retires: bool) -> anyhow::Result<(Source, Tables, Option<Retiring>)> {
+fn prepare(file: &Path, manner: Manner) -> anyhow::Result<(Source, Tables, Option<Retiring>)> {
     let mut source = Source::prepare(file)?;
-    let about_file = |doubt| format!("{}: {doubt}", file.display());
-    output::warn(&Vec::from_iter(source.doubts.iter().map(about_file)));
+    for Doubt { table, why, seems_damaged } in &source.doubts {
+        ensure!(
+            !seems_damaged || manner.trust_indexes,
+            "{table} seems damaged ({why}); run PRAGMA integrity_check in the application, and rebuild the index \
+             there, or pass --trust-indexes if it finds nothing"
+        );
+        output::warn(&[format!(
+            "{}: {table} could not be shown to be sound ({why}). That may only be for lack of the application's own \
+             SQLite, so run PRAGMA integrity_check in the application",
+            file.display()
+        )]);
+    }
     let tables = Tables {
         with_other_keys: source.tables_with_other_keys().unwrap_or_default(),
         of_children: source.table_of_children().ok(),
     };
     source.unlink_copy()?;
     // The lock keeps our own SQLite out too, so it comes last. The copy fails if the file has changed meanwhile.
-    Ok((source, tables, retires.then(|| Retiring::begin(file)).transpose()?))
+    Ok((source, tables, manner.retire.then(|| Retiring::begin(file)).transpose()?))
 }
 
 /// The note by which the import of this file is known again.

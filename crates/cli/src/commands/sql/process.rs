@@ -6,6 +6,7 @@
 use std::env;
 use std::io::{self, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::anyhow;
@@ -15,6 +16,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, set_parent_process_de
 use serde::{Deserialize, Serialize};
 
 use crate::each::{Done, UnknownOutcome};
+use crate::options::admin;
 use crate::output;
 
 /// Seconds of CPU time for any database, and one more for each megabyte of it and of the script.
@@ -47,6 +49,13 @@ pub fn apply(name: &str, script: &str) -> anyhow::Result<Done> {
     command.args(env::args_os().nth(1)).arg(format!("--only={name}")).args(env::args_os().skip(2));
     // The allocator would otherwise reserve all that the child may have before it has used any.
     command.env("MIMALLOC_ARENA_RESERVE", "64MiB");
+    // A pipe can be read only once, and /dev/stdin is another file there. An ordinary one may get a new token.
+    let is_only_ours = |file: &PathBuf| {
+        !file.is_file() || ["/dev/stdin", "/dev/fd", "/proc"].iter().any(|it| file.starts_with(it))
+    };
+    if Settings::from_env()?.token_file.as_ref().is_some_and(is_only_ours) {
+        command.envs(admin()?.token()?.map(|token| ("PAGEFOLD_TOKEN", token)));
+    }
     // Ctrl-C is for the parent, which lets this one finish. The child inherits this thread's mask, and so is safe even
     // from a signal that comes while it is being made.
     SigSet::from_iter([SIGHUP, SIGINT, SIGTERM]).thread_block()?;
