@@ -223,7 +223,12 @@ impl Node {
                 self.finish_drop(listing).await.map_err(|_| Refusal::Abandoned)?;
                 Answer::Done
             }
-            Manage::Discard => self.discard(owner).await.map(|()| Answer::Done)?,
+            Manage::Discard => {
+                self.discard(owner).await?;
+                // This frees the name, even if the command is ended before it settles the drop.
+                _ = self.look_up(&listing.name).await;
+                Answer::Done
+            }
             Manage::Hold(until) => {
                 if let Some(until) = until {
                     history.set_hold(until).await.map_err(refusal::of)?;
@@ -428,8 +433,8 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
     Some(match request {
         Manage::Drop => ("drop", format!("at version {head}, for good")),
         // The source's own entry comes later or never, and a feed believes no drop without one.
-        Manage::Region(pagefold_protocol::region::Step::SetAside(_)) => {
-            ("drop", "of the follower's copy".into())
+        Manage::Region(pagefold_protocol::region::Step::SetAside(dates)) => {
+            (if dates.is_some() { "drop" } else { "replace" }, "of the follower's copy".into())
         }
         Manage::Discard => ("drop", format!("at version {head}")),
         Manage::Hold(Some(until)) => ("hold", format!("until {}", words::time(*until))),

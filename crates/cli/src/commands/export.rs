@@ -1,5 +1,5 @@
-use std::fs::{File, Permissions};
-use std::io::{Seek, Write};
+use std::fs::{self, File, Permissions};
+use std::io::{self, Seek, Write};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
@@ -21,6 +21,8 @@ use crate::source::{SIDE_FILES, examine, has_content, resolve};
 const CHUNK_BYTES: usize = 1 << 20;
 /// How many chunks are asked for at once. The owner unpacks each on one core.
 const FETCHERS: usize = 6;
+/// Begins the name of a file that is not whole yet.
+const PARTIAL: &str = ".pagefold-export-";
 
 /// Copy one version of a database into an ordinary SQLite file
 ///
@@ -60,9 +62,14 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
     let length = source.db.size();
 
     let folder = file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    // A folder need not be readable.
+    _ = remove_abandoned(folder);
     let mut partial = tempfile::Builder::new()
+        .prefix(PARTIAL)
         .permissions(Permissions::from_mode(if old.is_some() { 0o600 } else { 0o644 }))
         .tempfile_in(folder)?;
+    // Where there are no locks, nothing counts as abandoned.
+    _ = partial.as_file().lock();
     if let Some(old) = old {
         // Only root can give a file away. If the group can't be kept, its rights don't pass to another.
         _ = fchown(&partial, Some(old.uid()), None);
@@ -80,12 +87,34 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
         Ok(())
     })?;
     partial.as_file().sync_all()?;
-    partial.persist(file)?;
+    ensure!(
+        *force || !has_content(file)?,
+        "the file has been made meanwhile; choose another, or pass --force to replace it"
+    );
+    if *force || file.symlink_metadata().is_ok() {
+        partial.persist(file)?
+    } else {
+        partial.persist_noclobber(file)?
+    };
     unbar(file);
     File::open(folder)?.sync_all()?;
     drop(progress);
     let (size, version, time) = (output::size(length), source.db.version(), output::time(source.db.time()));
     output::print(format!("Exported {size}: version {version}, committed at {time}."))
+}
+
+/// Deletes what exports that were killed had copied. Each locks its file before it writes to it.
+fn remove_abandoned(folder: &Path) -> io::Result<()> {
+    for entry in folder.read_dir()? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(PARTIAL.as_bytes())
+            && entry.metadata().is_ok_and(|it| it.is_file() && it.len() > 0)
+            && File::open(entry.path()).is_ok_and(|it| it.try_lock_shared().is_ok())
+        {
+            _ = fs::remove_file(entry.path());
+        }
+    }
+    Ok(())
 }
 
 /// In a file that has such a list, the mode's rights for the group are only a mask.

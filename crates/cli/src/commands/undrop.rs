@@ -29,6 +29,7 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     output::warn(
         &down.iter().map(|(group, why)| format!("group {group} was not searched: {why}")).collect::<Vec<_>>(),
     );
+    let found = if id.is_none() { without_former_copies(&admin, found, &name)? } else { found };
     let dropped = choose(&admin, found.clone(), &name, id)?;
     if id.is_none() {
         unless_another_was_meant(&admin, &found, &dropped)?;
@@ -46,6 +47,25 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
         output::print(format!("Dropped the other {name}, whose id is {other}."))?;
     }
     output::print(format!("Brought back {name}."))
+}
+
+/// A follower keeps a copy that has made way for a newer one as if it were dropped, though nobody has dropped that database.
+fn without_former_copies(
+    admin: &Admin,
+    mut all: Vec<DroppedDatabase>,
+    name: &Name,
+) -> Result<Vec<DroppedDatabase>> {
+    let Some(live) = admin.list_under(name.as_str())?.into_iter().find(|it| it.name == *name) else {
+        return Ok(all);
+    };
+    all.retain(|it| it.listing.name == *name);
+    let count = all.len();
+    all.retain(|it| it.listing.created != live.created || it.listing.id == live.id);
+    ensure!(
+        count == 0 || !all.is_empty(),
+        "{name} is not dropped; to put an earlier copy of it in its place, choose one with --id, from `pagefold list --dropped`"
+    );
+    Ok(all)
 }
 
 /// What the cluster's log has of a name since a time, oldest first.

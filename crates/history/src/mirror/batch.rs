@@ -119,6 +119,14 @@ impl History {
     }
 }
 
+impl crate::Checkpoint {
+    /// Whether a mirror's has the window, the settings and the hold of its original's.
+    pub fn has_policy_of(&self, original: &Self) -> bool {
+        let own = Policy::of(&self.manifest);
+        Policy { misdated: own.misdated.clone(), ..Policy::of(&original.manifest).over(&own) } == own
+    }
+}
+
 /// How many pages stay in the file across a commit, unless it replaces them.
 pub(super) fn kept(before: Shape, after: Shape) -> u32 {
     if before.page_size == after.page_size { before.page_count.min(after.page_count) } else { 0 }

@@ -171,7 +171,7 @@ impl Pair {
         if let Some(copy) = subject.live_copy().or(last_dropped(subject)) {
             let own = last_checkpoint(&self.follower, copy.id).await?;
             let dropped = own.dropped().map(|it| it.at).unwrap_or_default();
-            if own.head() == checkpoint.head() && dropped >= dates.0 {
+            if own.head() == checkpoint.head() && own.has_policy_of(&checkpoint) && dropped >= dates.0 {
                 return Ok(());
             }
             // Otherwise the old copy may have commits that the source has lost. It stays, as the earlier of two drops.

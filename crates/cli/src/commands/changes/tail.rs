@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 
 use pagefold_client::feed::{Break, Commits, Position, Read, Start};
-use pagefold_client::{Action, Admin, At, Error, Inspector, LogPart, Name, Outcome, Snapshot};
+use pagefold_client::{Action, Admin, At, Error, Inspector, Listing, LogPart, Name, Outcome, Snapshot};
 use pagefold_format::{Author, DatabaseId, Label, Timestamp, Version};
 use pagefold_inspect::{Selection, Steps, Unpacker};
 use serde_json::{Value, json};
@@ -116,13 +116,12 @@ impl Feed {
                 {
                     Place::At(Start::Beginning)
                 }
-                Err(Break::Expired(_))
+                Err(Break::Expired(oldest))
                     if place == Place::At(Start::Beginning)
-                        && self.subject.is_none()
-                        && self.last_action(name, "undrop", 0)?.is_some() =>
+                        && let Some(place) = self.after_undrop(&mut tail.inspector, oldest)? =>
                 {
                     reason = "undrop";
-                    Place::Snapshot
+                    place
                 }
                 Err(broken) if self.snapshot && place != Place::Snapshot => {
                     output::complain(format!(
@@ -133,13 +132,28 @@ impl Feed {
                     Place::Snapshot
                 }
                 Err(broken) => {
+                    let remedy = if self.subject.is_none() { "--snapshot" } else { "a new cursor" };
                     return Err(
-                        Broken(format!("{}; --snapshot starts it afresh", explain(broken, place))).into()
+                        Broken(format!("{}; {remedy} starts it afresh", explain(broken, place))).into()
                     );
                 }
             };
             (tail, answer) = ask(tail, place)?;
         }
+    }
+
+    /// Where to begin with a database whose beginning has expired, if it is back from a drop.
+    fn after_undrop(&self, inspector: &mut Inspector, oldest: Version) -> anyhow::Result<Option<Place>> {
+        let Listing { name, created, .. } = inspector.info().listing.clone();
+        // A follower logs only the drop.
+        let found = [self.last_action(&name, "undrop", 0)?, self.last_action(&name, "drop", created.0)?];
+        let Some(away) = found.into_iter().flatten().map(|it| it.time).max() else { return Ok(None) };
+        if self.subject.is_none() {
+            return Ok(Some(Place::Snapshot));
+        }
+        // Rows are nobody's changes, so nothing can stand in for commits that have expired since it came back.
+        let oldest = At::Version(oldest);
+        Ok((inspector.locate(oldest)?.time <= away).then_some(Place::At(Start::Moment(oldest))))
     }
 
     /// Whether a history may have broken because the name has passed to the database `id`. One that was undropped is
@@ -277,21 +291,40 @@ impl Feed {
         }
     }
 
-    /// Says whether the cluster's log shows a drop. A database that is merely absent may be lost, or in another cluster.
+    /// Says whether the cluster has a record of a drop. A database that is merely absent may be lost, or in another cluster.
     fn print_drop(&self, name: &Name, place: Place) -> anyhow::Result<bool> {
         let since = place.position().map_or(0, |position| position.time.0.saturating_sub(CLOCK_SKEW));
-        let Some(drop) = self.last_action(name, "drop", since)? else { return Ok(false) };
-        let (mut spool, time) = (Spool::new(), output::time(drop.time));
-        let heading = json!({"database": name, "version": null, "time": time, "subject": drop.subject, "note": null, "dropped": true});
+        let drop = match self.last_action(name, "drop", since)? {
+            Some(drop) => Some((drop.time, json!(drop.subject))),
+            None => self.unlogged_drop(name, since)?.map(|time| (time, Value::Null)),
+        };
+        let Some((time, subject)) = drop else { return Ok(false) };
+        let (mut spool, time) = (Spool::new(), output::time(time));
+        let heading = json!({"database": name, "version": null, "time": time, "subject": subject, "note": null, "dropped": true});
         lines::write(&mut spool.file, self.json, heading, None)?;
         spool.settle(true, None)?;
         self.deliver(name, spool, None).map(|()| true)
     }
 
+    /// A recovery keeps a drop, but may lose the end of the log.
+    fn unlogged_drop(&self, name: &Name, since: u64) -> anyhow::Result<Option<Timestamp>> {
+        // A follower's copy that has made way for another is listed as dropped too.
+        if self.last_action(name, "replace", since)?.is_some() {
+            return Ok(None);
+        }
+        let dropped = match self.admin.list_dropped() {
+            Err(Error::Denied(_)) => return Ok(None),
+            listed => listed?.found.into_iter(),
+        };
+        Ok(dropped.filter(|it| it.listing.name == *name && it.at.0 >= since).map(|it| it.at).max())
+    }
+
     fn last_action(&self, name: &Name, verb: &str, since: u64) -> anyhow::Result<Option<Action>> {
         let log = self.admin.action_log(Timestamp(since))?;
         let is_meant = |it: &&Action| {
-            it.database == *name && it.verb == verb && !matches!(it.outcome, Outcome::Refused(_))
+            // That deletes one which had given up the name before.
+            let is_by_id = it.verb == "drop" && it.detail.starts_with("id ");
+            it.database == *name && it.verb == verb && !is_by_id && !matches!(it.outcome, Outcome::Refused(_))
         };
         Ok(log.iter().flat_map(LogPart::actions).filter(is_meant).max_by_key(|it| it.time).cloned())
     }
