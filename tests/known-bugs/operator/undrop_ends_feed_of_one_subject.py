@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""With no fault, an `undrop` of a tenant that is older than its window ends `changes --subject --follow` for all tenants, at each restart too.
+"""With no fault, an `undrop` of a tenant that is older than its window ends `changes --subject --follow` for all tenants, at
+each restart too.
 
 The error advises `--snapshot`, which can't be given with `--subject`.
 

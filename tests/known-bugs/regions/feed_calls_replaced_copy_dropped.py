@@ -4,8 +4,8 @@
 `follow` is down for longer than the database's window, so it is copied afresh. The feed should say that its cursor has expired.
 It first tells its consumer that the tenant is gone.
 
-Cause: the old copy is set aside as a drop (recovery/src/region/arrange.rs, `seed`), and the new one has another id. The feed takes
-the two for a drop and a new database of that name (cli/src/commands/changes/tail.rs, `may_be_another` and `print_drop`).
+Cause: the old copy is set aside as a drop (recovery/src/region/arrange.rs, `seed`), and the new one has another id. The feed
+takes the two for a drop and a new database of that name (cli/src/commands/changes/tail.rs, `may_be_another` and `print_drop`).
 
 Control: the feed reads the source.
 """

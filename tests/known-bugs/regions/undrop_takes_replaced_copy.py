@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """After a promotion, `undrop --replace` succeeds with a stale copy that nobody has dropped, and not with the dropped database.
 
-A database is dropped by mistake, and the application makes the name again. Later the source loses its commit store and is recovered,
-with no commit lost, so `follow` copies each database afresh. After a planned promotion, the operator undoes the one drop there was.
+A database is dropped by mistake, and the application makes the name again. Later the source loses its commit store and is
+recovered, with no commit lost, so `follow` copies each database afresh. After a planned promotion, the operator undoes the one
+drop there was.
 
 Cause: a copy that is replaced is set aside as an ordinary drop, dated then (recovery/src/region/arrange.rs, `seed`, and
 server/src/region/copies.rs, `set_aside`). It is thus the last drop of its name (cli/src/commands/undrop.rs, `choose`).
