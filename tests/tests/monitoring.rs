@@ -149,6 +149,15 @@ fn told_of(case: &str, environment: &[(&str, &str)], options: &[&str]) -> Told {
     Told { log, server_log, hot: pagefold.command(&["hot", "db"]), causes: causes.collect() }
 }
 
+/// The certificate of the system's SQLite, if that says that it is this release.
+fn certificate_as(release: i32) -> String {
+    let program =
+        "import sqlite3; print(*sqlite3.connect('').execute('SELECT sqlite_source_id()').fetchone())";
+    let source_id =
+        pagefold_tests::output(std::process::Command::new("/usr/bin/python3").args(["-c", program]));
+    pagefold_sqlite::certificate(release, source_id.trim())
+}
+
 #[test]
 fn what_keeps_a_connection_from_rows_is_said_once_in_the_logs_and_in_hot_and_in_a_metric() {
     for (cause, words) in [
@@ -161,9 +170,11 @@ fn what_keeps_a_connection_from_rows_is_said_once_in_the_logs_and_in_hot_and_in_
         ("newer_sqlite", "scripts/certify-sqlite"),
     ] {
         let internals = if cause == "internals_off" { "off" } else { "on" };
-        // Certifying one release allows no other.
+        // Certifying one release allows no other, nor another source, and to name it is not enough.
+        let other_source = pagefold_sqlite::certificate(3_999_000, "another source");
+        let not_its_own = format!("{},{other_source},3.999.0", certificate_as(3_999_001));
         let environment =
-            [("PAGEFOLD_SQLITE_INTERNALS", internals), ("PAGEFOLD_SQLITE_CERTIFIED", "3.999.1")];
+            [("PAGEFOLD_SQLITE_INTERNALS", internals), ("PAGEFOLD_SQLITE_CERTIFIED", &*not_its_own)];
         let Told { log, server_log, hot, causes } = told_of(cause, &environment, &["--force-rows"]);
         assert_eq!(causes, [cause]);
         assert!(log.lines().count() == 1 && log.contains(words), "{cause}: {log}");
@@ -176,7 +187,7 @@ fn what_keeps_a_connection_from_rows_is_said_once_in_the_logs_and_in_hot_and_in_
 fn nothing_is_said_of_a_connection_that_loses_nothing() {
     let rows = &["--force-rows"][..];
     for (case, options) in [("harmless", rows), ("logged", rows), ("newer_sqlite", rows), ("alone", &[])] {
-        let told = told_of(case, &[("PAGEFOLD_SQLITE_CERTIFIED", "3.999.0")], options);
+        let told = told_of(case, &[("PAGEFOLD_SQLITE_CERTIFIED", &certificate_as(3_999_000))], options);
         assert_eq!((&*told.log, &*told.causes), ("", &[][..]), "{case}");
         // A connection's first transaction after it has set a callback goes as pages.
         let commits = format!("Commits: {} as rows", if case == "logged" { 8 } else { 10 });

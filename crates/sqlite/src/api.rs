@@ -76,6 +76,7 @@ routines! {
     152 fn next_stmt(db: *mut Db, previous: *mut Stmt) -> *mut Stmt;
     153 fn sql(statement: *mut Stmt) -> *const c_char;
     165 fn db_status(db: *mut Db, which: c_int, now: *mut c_int, highest: *mut c_int, reset: c_int) -> c_int;
+    169 fn sourceid() -> *const c_char;
     170 fn stmt_status(statement: *mut Stmt, which: c_int, reset: c_int) -> c_int;
     180 fn db_filename(db: *mut Db, schema: *const c_char) -> *const c_char;
     181 fn db_readonly(db: *mut Db, schema: *const c_char) -> c_int;

@@ -146,6 +146,9 @@ fn run_trials(filled: impl Fn(&mut Rng) -> Database, statements: &[&str]) {
         rusqlite::version()
     );
     assert!(qualified > 4 * fallbacks.values().sum::<usize>(), "too few statements were put to the test");
+    let source_id: String =
+        Database::new().connection().query_row("SELECT sqlite_source_id()", [], |row| row.get(0)).unwrap();
+    println!("SQLite's certificate: {}", crate::certificate(rusqlite::version_number(), &source_id));
 }
 
 #[test]

@@ -38,6 +38,7 @@ mod trace_hook;
 mod violations;
 
 use std::env;
+use std::ffi::CStr;
 use std::sync::OnceLock;
 
 use pagefold_client::Obstacle;
@@ -47,7 +48,7 @@ pub use self::pager::Pager;
 pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;
-pub use self::releases::certified_by_operator;
+pub use self::releases::{certificate, certified_by_operator};
 pub use self::spare_hook::SpareHook;
 pub use self::trace_hook::Hook;
 pub use self::violations::forbid_commit;
@@ -257,8 +258,9 @@ impl Internals {
 
     fn prove(api: Api) -> Self {
         let scratch = (is_allowed() == Ok(true)).then(|| Scratch::open(api)).flatten();
-        // SAFETY: every version has this function.
-        let is_certified = releases::is_certified(unsafe { api.libversion_number() });
+        // SAFETY: every version has these functions, and the text is a constant.
+        let (release, source_id) = unsafe { (api.libversion_number(), CStr::from_ptr(api.sourceid())) };
+        let is_certified = releases::is_certified(release, &source_id.to_string_lossy());
         let counters = scratch.as_ref().and_then(counters::Place::find);
         let hooks = scratch.as_ref().and_then(hooks::Places::find);
         let layout = scratch.as_ref().filter(|_| is_certified).and_then(proof::prove);
