@@ -25,6 +25,12 @@ _OVERTAKEN = "another writer has committed since this one began"
 _RETURNING = re.compile(r"\bRETURNING\b", re.IGNORECASE)
 
 
+class _File(tempfile.SpooledTemporaryFile[bytes]):
+    def __del__(self) -> None:
+        """A cursor need not be closed, so this is worth no warning."""
+        self.close()
+
+
 class SpoolingCursor(sqlite3.Cursor):
     #: Batches of rows, each as a list or as its place in the file, and any error that has followed them.
     _rest: deque[deque[Any] | int | Exception] | None = None
@@ -41,7 +47,8 @@ class SpoolingCursor(sqlite3.Cursor):
                     rest.append(rows)
                     most_bytes -= _BYTES_IN_MEMORY
                     continue
-                file = self._file = self._file or tempfile.SpooledTemporaryFile(_BYTES_IN_MEMORY)
+                if not (file := self._file):
+                    file = self._file = _File(_BYTES_IN_MEMORY)
                 place = file.seek(0, 2)
                 most_bytes -= file.write(batch)
                 rest.append(place)

@@ -432,10 +432,10 @@ class SQLAlchemy(Case):
 class AsOnALocalFile(Case):
     """These are busy on Pagefold, and on a file with default settings too."""
 
-    def each_place(self):
+    def each_place(self, **options):
         for connect, name in (sqlite3.connect, "plain.db"), (pagefold.connect, "plain"):
             with self.subTest(name):
-                first, second = (connect(name, isolation_level=None, timeout=0.1) for _ in range(2))
+                first, second = (connect(name, isolation_level=None, timeout=0.1, **options) for _ in range(2))
                 first.executescript("DROP TABLE IF EXISTS t; CREATE TABLE t(n); INSERT INTO t VALUES (1), (2), (3)")
                 yield first, second
                 first.close(), second.close()
@@ -447,7 +447,7 @@ class AsOnALocalFile(Case):
             self.assertRaisesRegex(sqlite3.OperationalError, "locked", second.execute, "BEGIN IMMEDIATE")
 
     def test_beside_a_cursor_with_unfetched_rows_one_of_two_writers_is_busy(self):
-        for first, second in self.each_place():
+        for first, second in self.each_place(factory=sqlite3.Connection):
             (cursor := first.execute("SELECT n FROM t")).fetchone()
             with self.assertRaisesRegex(sqlite3.OperationalError, "locked"):
                 second.execute("UPDATE t SET n = n * 2")

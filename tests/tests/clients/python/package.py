@@ -130,7 +130,7 @@ class Package(unittest.TestCase):
             class Plain(sqlite3.Connection):
                 enable_load_extension = load_extension = property()
             connect = sqlite3.connect
-            sqlite3.connect = lambda *arguments, **options: connect(*arguments, factory=Plain, **options)
+            sqlite3.connect = lambda *arguments, **options: connect(*arguments, **options | {"factory": Plain})
             import pagefold
             pagefold.connect("counter", isolation_level=None).execute("UPDATE counter SET n = 7")
         """
