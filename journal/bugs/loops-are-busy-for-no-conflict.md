@@ -8,14 +8,19 @@
 | A loop was busy for a page that only an earlier query had read. | SQLite may keep its cache between two reads of one version, so the read set was kept too. | A connection that may write empties that cache as each transaction ends. If the cache's size confirms that, the read set starts empty. |
 | Under `writers=one`, a job that committed in batches was busy with no other writer. So was the lock's holder at `page_count`. | Its file stayed padded under the lock, so its new pages were renumbered. | SQLite is given the true length as the lock is granted. |
 
-**A trap.** FTS5 keeps its structure from one transaction to the next for as long as `data_version` stays, so there the old read set is needed. A connection that has ever prepared that pragma keeps it.
-So does one with `temp` or another database open, since SQLite gives one size for all of its caches (`loops/loop_beside_temp_is_busy_for_earlier_query`).
+**A trap.** FTS5 keeps its structure from one transaction to the next for as long as `data_version` stays, so there the old read set is needed. Only what a connection has read up to its last run of that pragma is kept
+(`loops/loop_is_busy_for_earlier_search` shows what that still costs). To make the file seem changed would reset FTS5, but would also restart a backup in steps after each query.
 
-**Still open.** A loop is busy if another changes a page that it has used (`programs/save_inside_iterator_is_left_half_done`). The cursor and the write share one pager, and so one version.
+SQLite gives one size for all of a connection's caches, so at first one with `temp` open kept its reads too. It is now enough that the size falls (`loops/loop_beside_temp_is_busy_for_earlier_query`). Its other caches are emptied as well.
+`a_lone_write_that_changes_nothing_here_is_checked_before_a_local_file_commits` had got its busy error from this very bug, so its cursor now reads the row that changes.
+
+**Still open.** A loop is busy if another changes a page that it has used (`loops/bare_loop_is_left_half_done`). The cursor and the write share one pager, and so one version.
 If the cursor moved to the newer leaf, it would skip or repeat rows, or see those that came after it began. If the write stayed on the older, it could lose an update. The only other way is to keep
 every other writer out until the cursor is closed, as a local file with a rollback journal does. One forgotten cursor would then stop a cluster. A local file in WAL mode is busy too.
 
-With `writers=many` a job in batches takes no lock, so its file stays padded (`loops/concurrent_batch_is_busy`). To take the lock for each transaction that writes beside a cursor would put many ordinary ones in one line.
+With `writers=many` a job in batches takes no lock, so its file stays padded (`loops/concurrent_batch_is_busy`). We ran that job under both cures. With no padding it finishes alone, but is still busy if another commits during a batch,
+and every write beside a cursor would lose the snapshot that can move. Under the lock it always finishes, but a rival that had succeeded is then busy. Nothing tells the job from other transactions until its first commit,
+so either cure would give false errors to programs that have none. Neither was kept. `BEGIN EXCLUSIVE` gives one job the second.
 
 **Test.** `loops/loop_over_search_is_left_half_done`, `loop_is_busy_for_earlier_query`, `random_loops_stay_sound`, `client/lone_batch_is_busy` and `holder_is_busy_at_page_count`. Each fails without the fix.
 

@@ -49,6 +49,8 @@ pub struct Machine<H: HostView> {
     cookie: CookieSkew,
     /// The statement that was heard to start last, until it is heard to end.
     stepping: Option<usize>,
+    /// A commit that began unheard, and whose end will be heard all the same.
+    relayed_commit: Option<usize>,
     stalled: Stalled,
     /// Whether a transaction has met a failure since the application last began one.
     is_rollback_owed: bool,
@@ -110,6 +112,7 @@ impl<H: HostView> Default for Machine<H> {
             abort: Abort::default(),
             cookie: CookieSkew::default(),
             stepping: None,
+            relayed_commit: None,
             stalled: Stalled::default(),
             is_rollback_owed: false,
             needs_late_rollback: false,
@@ -137,8 +140,13 @@ impl<H: HostView> Machine<H> {
 
     /// The trace callback has been away, so that statement may have ended unheard, and so may a transaction.
     pub fn note_unheard_spell(&mut self, host: &H) {
-        self.stepping = None;
+        (self.stepping, self.relayed_commit) = (None, None);
         self.abort.note_unheard_spell(host);
+    }
+
+    /// It is back, and will be told of the end of each running statement.
+    pub fn note_relay(&mut self, host: &H) {
+        self.relayed_commit = host.running().find(|it| it.commits()).map(StatementView::id);
     }
 
     /// The one running statement, if it is a write that was heard to fail its check of the schema. SQLite has prepared it
@@ -284,7 +292,8 @@ impl<H: HostView> Machine<H> {
     /// A statement has ended, or is about to be reset.
     pub fn note_end(&mut self, statement: H::Statement<'_>) -> Option<Recovery> {
         let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
-        self.abort.note_end(statement, was_stepping)
+        let was_relayed = self.relayed_commit.take_if(|id| *id == statement.id()).is_some();
+        self.abort.note_end(statement, was_stepping || was_relayed)
     }
 
     /// A statement has failed as the trace callback reset it. The application's own reset will succeed, so its
@@ -866,7 +875,8 @@ impl<H: HostView> Machine<H> {
             return failure;
         };
         let reason = Error::Busy(failure.message.clone());
-        if is_alone && self.stepping.is_some() {
+        let is_relayed = || host.running().any(|it| Some(it.id()) == self.relayed_commit);
+        if is_alone && (self.stepping.is_some() || is_relayed()) {
             // After a `RELEASE`, SQLite leaves one open by itself.
             match is_releasing_outermost(host) {
                 true => self.abort.note_emptied(reason),

@@ -115,7 +115,7 @@ thread_local! {
 /// Runs `call`, and answers `on_panic` rather than unwind into C.
 pub fn guard(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
     DEPTH.set(DEPTH.get() + 1);
-    let code = catch_unwind(AssertUnwindSafe(call)).unwrap_or(on_panic);
+    let code = catch_unwind(AssertUnwindSafe(|| pagefold_client::on_enough_stack(call))).unwrap_or(on_panic);
     DEPTH.set(DEPTH.get() - 1);
     code
 }

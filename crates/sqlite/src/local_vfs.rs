@@ -1,4 +1,4 @@
-//! Listening to SQLite's own VFS for super-journals. Any other name passes straight through.
+//! Listening to SQLite's own VFS for super-journals, and for the sleep of a busy handler that we have called. All else passes through.
 //!
 //! A connection whose main database is a local file makes its super-journal there, and any connection may be the first to
 //! open a file after a crash. Our own VFS hands local files to the same methods.
@@ -6,24 +6,26 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::io::{self, Write};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use crate::api::Api;
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
-use crate::super_journal;
+use crate::{busy_handler, super_journal};
 
 type Delete = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int) -> c_int;
 type Access = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int, *mut c_int) -> c_int;
+type Sleep = unsafe extern "C" fn(*mut Vfs, c_int) -> c_int;
 
 /// The methods that each listener stands in front of. A VFS may be a copy, so its address would not tell.
-static ORIGINALS: [OnceLock<(Api, Delete, Access)>; LISTENERS.len()] =
+static ORIGINALS: [OnceLock<(Api, Delete, Access, Sleep)>; LISTENERS.len()] =
     [const { OnceLock::new() }; LISTENERS.len()];
 
 macro_rules! listeners {
-    ($($index:literal)*) => { [$((delete::<$index>, access::<$index>)),*] };
+    ($($index:literal)*) => { [$((delete::<$index>, access::<$index>, sleep::<$index>)),*] };
 }
 /// One for each copy of SQLite.
-static LISTENERS: [(Delete, Access); 16] = listeners!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+static LISTENERS: [(Delete, Access, Sleep); 16] = listeners!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
 
 /// Gets in front of each kind of the unix VFS, unless that has been done.
 pub fn listen(api: Api) -> Result<(), &'static str> {
@@ -32,12 +34,14 @@ pub fn listen(api: Api) -> Result<(), &'static str> {
         let kinds =
             [c"unix", c"unix-excl", c"unix-dotfile", c"unix-none"].map(|it| api.vfs_find(it.as_ptr()));
         let mut kinds = kinds.into_iter().filter(|it| !it.is_null()).peekable();
-        let Some((delete, access)) = kinds.peek().map(|&unix| ((*unix).delete, (*unix).access)) else {
+        let Some((delete, access, sleep)) =
+            kinds.peek().map(|&unix| ((*unix).delete, (*unix).access, (*unix).sleep))
+        else {
             return Ok(());
         };
         for (original, listener) in ORIGINALS.iter().zip(&LISTENERS) {
-            if original.set((api, delete, access)).is_ok() {
-                kinds.for_each(|kind| ((*kind).delete, (*kind).access) = *listener);
+            if original.set((api, delete, access, sleep)).is_ok() {
+                kinds.for_each(|kind| ((*kind).delete, (*kind).access, (*kind).sleep) = *listener);
                 return Ok(());
             }
             if original.get().is_some_and(|it| it.0 == api) {
@@ -53,7 +57,7 @@ unsafe extern "C" fn delete<const INDEX: usize>(
     path: *const c_char,
     sync_folder: c_int,
 ) -> c_int {
-    let Some((_, delete, _)) = ORIGINALS[INDEX].get() else { return ffi::IOERR };
+    let Some((_, delete, ..)) = ORIGINALS[INDEX].get() else { return ffi::IOERR };
     // SAFETY: SQLite passes a VFS and a name. A file that waits is in the middle of this thread's commit.
     unsafe {
         let name = CStr::from_ptr(path);
@@ -71,7 +75,7 @@ unsafe extern "C" fn access<const INDEX: usize>(
     kind: c_int,
     exists: *mut c_int,
 ) -> c_int {
-    let Some((api, delete, access)) = ORIGINALS[INDEX].get() else { return ffi::IOERR };
+    let Some((api, delete, access, _)) = ORIGINALS[INDEX].get() else { return ffi::IOERR };
     // SAFETY: SQLite passes a VFS, a name and a place for the answer.
     unsafe {
         let (name, code) = (CStr::from_ptr(path), access(vfs, path, kind, exists));
@@ -100,4 +104,12 @@ unsafe extern "C" fn access<const INDEX: usize>(
             }
         })
     }
+}
+
+unsafe extern "C" fn sleep<const INDEX: usize>(vfs: *mut Vfs, microseconds: c_int) -> c_int {
+    if busy_handler::skip_sleep(Duration::from_micros(microseconds.max(0) as u64)) {
+        return microseconds;
+    }
+    // SAFETY: SQLite passes a VFS, which this method ignores.
+    ORIGINALS[INDEX].get().map_or(0, |(.., sleep)| unsafe { sleep(vfs, microseconds) })
 }

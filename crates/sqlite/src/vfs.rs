@@ -5,7 +5,6 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::ptr;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
 
 use pagefold_callbacks::Failure;
 use pagefold_client::{Files, Writers};
@@ -14,7 +13,7 @@ use crate::api::{Api, optional};
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
 use crate::open::{self, Parameters};
-use crate::{alias, busy_handler, listed, local_vfs, super_journal};
+use crate::{alias, listed, local_vfs, super_journal};
 
 const NO_SUPER_JOURNAL: &str = "to commit to an attached database as well, SQLite needs a file in the \
     working directory in which the database was opened, or beside a listed file; make that writable, or commit to each database separately";
@@ -61,7 +60,6 @@ pub fn register(api: Api, files: Option<Files>) -> Result<(), &'static str> {
                 delete,
                 access,
                 full_pathname,
-                sleep,
                 ..*local
             };
             vfs = Box::into_raw(Box::new(Pagefold { base, api, local, files, process: 0.into() })).cast();
@@ -233,12 +231,4 @@ unsafe extern "C" fn full_pathname(
             name.map_or_else(|| Ok(((*local).full_pathname)(local, path, room, full)), answer)
         })
     }
-}
-
-unsafe extern "C" fn sleep(vfs: *mut Vfs, microseconds: c_int) -> c_int {
-    if busy_handler::skip_sleep(Duration::from_micros(microseconds.max(0) as u64)) {
-        return microseconds;
-    }
-    // SAFETY: SQLite passes our VFS.
-    unsafe { enter(vfs, |_, local, _| Ok(((*local).sleep)(local, microseconds))) }
 }

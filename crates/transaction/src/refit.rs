@@ -52,6 +52,14 @@ impl Transaction {
         Ok(())
     }
 
+    /// Takes the padding from one that has only read, so that it can measure the file. Says whether it has.
+    pub fn unpad(&mut self, tell: impl FnOnce(Shape, Shape) -> bool) -> bool {
+        let file = &self.file;
+        !(file.view.is_exact() || file.is_writing || file.status.has_failed())
+            && self.rows().is_none_or(|it| it.is_at_rest())
+            && self.refit(self.file.snapshot, |from, to, _| tell(from, to)).is_ok()
+    }
+
     /// Goes on from that snapshot. The view fits no other now, so if it can't, the transaction has failed.
     pub fn follow_refit(&mut self, snapshot: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
         let is_there = self.between_pages(|file| file.follow(snapshot, context));

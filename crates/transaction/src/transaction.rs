@@ -91,9 +91,14 @@ impl Idle {
         self.is_view_of(start.snapshot) && start.is_reader && !self.was_writing
     }
 
-    /// SQLite has forgotten all of its pages, though it may go on with the view.
-    pub fn forget_reads(&mut self) {
-        self.reads.clear();
+    /// SQLite has forgotten all of its pages, though it may go on with the view. Its modules may remember the `kept` ones.
+    pub fn forget_reads(&mut self, kept: &PageSet) {
+        self.reads &= kept;
+    }
+
+    /// The pages that the next transaction would depend on, if it went on with the view.
+    pub fn reads(&self) -> &PageSet {
+        &self.reads
     }
 
     fn is_view_of(&self, snapshot: Snapshot) -> bool {

@@ -883,7 +883,7 @@ def a_lone_write_that_changes_nothing_here_is_checked_before_a_local_file_commit
     with closing(local(name)), closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
         db.execute("ATTACH ? AS aux", [os.path.abspath(f"{name}.db")])
         db.execute("CREATE TEMP TRIGGER note AFTER UPDATE ON halves BEGIN INSERT INTO outbox VALUES (1); END")
-        with closing(db.execute(OPEN_QUERY)):
+        with closing(db.execute(f"{OPEN_QUERY}, halves")):
             assert failure_of(other, FIRST_HALF) == 0
             assert failure_of(db, "UPDATE halves SET first = 0") & 0xFF == SQLITE_BUSY
 

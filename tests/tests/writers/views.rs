@@ -95,6 +95,7 @@ fn a_padded_file_is_neither_serialized_nor_measured() {
     let pagefold = bank(LONG_LEASE);
     let (mut db, other) = (pagefold.open("db"), pagefold.open("db"));
     read_like_a_writer(&db, &other);
+    db.run("INSERT INTO letters(body) VALUES ('')");
     assert!(db.serialize(MAIN_DB).is_err());
     for pragma in ["PRAGMA page_count", "PRAGMA freelist_count"] {
         assert!(db.execute_batch(pragma).unwrap_err().to_string().contains("try again"));
@@ -103,6 +104,20 @@ fn a_padded_file_is_neither_serialized_nor_measured() {
     db.run("ROLLBACK; BEGIN; SELECT sum(balance) FROM accounts");
     let pages = pagefold.open("db").number("PRAGMA page_count");
     assert_eq!(db.serialize(MAIN_DB).unwrap().len() as i64, 4096 * pages);
+}
+
+#[test]
+fn a_transaction_that_has_only_read_loses_its_padding_when_it_measures_and_can_still_write() {
+    let pagefold = bank(LONG_LEASE);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    other.run("CREATE TABLE gone AS SELECT zeroblob(100000); DROP TABLE gone");
+    read_like_a_writer(&db, &other);
+    let counts = |db: &Connection| ["PRAGMA page_count", "PRAGMA freelist_count"].map(|it| db.number(it));
+    assert_eq!(counts(&db), counts(&pagefold.open("db")));
+    other.run("UPDATE accounts SET note = zeroblob(200000) WHERE id = 1; ROLLBACK");
+    db.run("INSERT INTO letters(body) VALUES (zeroblob(200000)); COMMIT");
+    assert_eq!(other.number("SELECT max(length(body)) FROM letters"), 200_000);
+    assert_eq!(other.number("SELECT count(*) FROM pragma_integrity_check WHERE integrity_check <> 'ok'"), 0);
 }
 
 #[test]

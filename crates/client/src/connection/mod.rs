@@ -55,6 +55,7 @@ pub struct Connection {
     kept_from: Version,
     /// How many transactions in a row could have used what SQLite had cached for the one before.
     repeats: u32,
+    kept_reads: pagefold_format::PageSet,
 }
 
 enum State {
@@ -119,6 +120,7 @@ impl Connection {
                 has_plain_pages: false,
                 expects_migration: false,
                 repeats: 0,
+                kept_reads: Default::default(),
             };
             // A name that was looked up just now needs no second proof that its database exists. Nor does
             // opening depend on one, if a missing database would be made.
@@ -244,8 +246,15 @@ impl Connection {
     /// Tells, between two transactions, that nothing is kept of what the last has read.
     pub fn forget_reads(&mut self) {
         if let State::Idle(idle, _) = &mut self.state {
-            idle.forget_reads();
+            idle.forget_reads(&self.kept_reads);
             self.session.predictor = Default::default();
+        }
+    }
+
+    /// Tells that a module may remember what has been read so far, whatever becomes of SQLite's cache.
+    pub fn keep_reads(&mut self) {
+        if let State::Idle(idle, _) = &self.state {
+            self.kept_reads.clone_from(idle.reads());
         }
     }
 
@@ -402,6 +411,11 @@ impl Connection {
             self.want_exact_view();
             return Ok(());
         };
+        if let Some(sqlite) = context.session.statement_prefetcher.statements()
+            && transaction.unpad(|from, to| sqlite.refit(from, to, true))
+        {
+            context.advice.turn.stay();
+        }
         transaction.inspect(&mut context)
     }
 

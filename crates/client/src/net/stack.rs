@@ -1,5 +1,6 @@
 //! Room for work that may not fit on the stack of the application's thread.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
@@ -8,6 +9,9 @@ use crate::lock;
 
 /// A TLS handshake takes some 40 KB.
 const ENOUGH: usize = 64 << 10;
+/// One of SQLite's calls takes under 24 KB without that. The application's callbacks should leave its stack only if they must.
+const ENOUGH_FOR_A_CALL: usize = 32 << 10;
+const SPARE: usize = 256 << 10;
 /// No thread gets to its work while a library's constructor is running, and that may be our caller.
 const LONGEST_START: Duration = Duration::from_secs(2);
 const STEPS: u32 = 20;
@@ -33,10 +37,23 @@ pub fn with_room<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -
     outcome.expect("the thread that took the work has done it")
 }
 
-/// How many bytes are left on this thread's stack. A coroutine's is elsewhere, and gives `None` or a large number.
+/// Does the work on this thread, and on a stack of our own if the thread's is known to be too short for it.
+#[inline]
+pub fn on_enough_stack<T>(work: impl FnOnce() -> T) -> T {
+    if room().is_some_and(|room| room < ENOUGH_FOR_A_CALL) { stacker::grow(SPARE, work) } else { work() }
+}
+
+/// How many bytes are left on this thread's stack. A coroutine's is elsewhere, and gives `None`.
+fn room() -> Option<usize> {
+    thread_local!(static BOUNDS: Option<Range<usize>> = bounds());
+    let here = 0;
+    let here = (&raw const here).addr();
+    BOUNDS.with(|it| Some(here - it.as_ref().filter(|it| it.contains(&here))?.start))
+}
+
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn room() -> Option<usize> {
+fn bounds() -> Option<Range<usize>> {
     use nix::libc;
 
     let (mut attributes, mut lowest, mut size) = (std::mem::MaybeUninit::uninit(), std::ptr::null_mut(), 0);
@@ -49,10 +66,10 @@ fn room() -> Option<usize> {
         libc::pthread_attr_destroy(attributes.as_mut_ptr());
         code == 0
     };
-    (&raw const size).addr().checked_sub(lowest.addr()).filter(|_| is_known)
+    is_known.then(|| lowest.addr()..lowest.addr() + size)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn room() -> Option<usize> {
+fn bounds() -> Option<Range<usize>> {
     None
 }

@@ -387,8 +387,14 @@ impl Database {
             ffi::LOCK_NONE => self.connection.end(),
             _ => self.connection.rollback(),
         }
-        if has_emptied_cache {
-            self.connection.forget_reads();
+        if level == ffi::LOCK_NONE {
+            let may_have_asked =
+                std::mem::take(&mut self.may_have_asked_version) || !host.is_some_and(|it| it.is_heard());
+            if self.may_keep_by_version && may_have_asked {
+                self.connection.keep_reads();
+            } else if has_emptied_cache {
+                self.connection.forget_reads();
+            }
         }
         if let Some(host) = self.host.filter(|_| level != ffi::LOCK_NONE) {
             self.leftover.note_write_end(&host, self.machine.stepping());
@@ -405,9 +411,16 @@ impl Database {
     /// The next transaction is not told which pages SQLite takes from its cache, and so would depend on them all. Any query may
     /// turn out to be a loop that writes.
     fn empty_cache_at_end(&self) -> bool {
-        let Some(host) = self.host.filter(|host| host.others().next().is_none()) else { return false };
-        let may_loop =
-            !self.connection.is_read_only() && !self.may_keep_by_version && host.obstacle().is_none();
+        let Some(host) = self.host else { return false };
+        let may_loop = !self.connection.is_read_only() && host.obstacle().is_none();
+        if host.others().next().is_some() {
+            // SQLite gives one size for all of a connection's caches. No page of this file is in use, so it frees all or none.
+            return may_loop && host.other_main_file().is_none() && {
+                let before = host.cache_size();
+                host.release_memory();
+                host.cache_size() < before
+            };
+        }
         if may_loop || !self.connection.is_cache_worth_keeping() {
             host.release_memory();
         }

@@ -60,6 +60,8 @@ pub struct Database {
     pub may_have_measure: bool,
     /// Whether `data_version` has been asked for. A full-text index keeps what it has read for as long as that stays the same.
     pub may_keep_by_version: bool,
+    /// Whether that pragma may have run on this snapshot.
+    may_have_asked_version: bool,
     /// Whether the tripwire has found a step unheard, and could not mend that.
     has_missed_step: bool,
     /// Whether the last failure came as SQLite loaded the schema or the statistics, where it may ignore one.
@@ -149,6 +151,7 @@ impl Database {
             page_limit: None,
             may_have_measure: false,
             may_keep_by_version: false,
+            may_have_asked_version: false,
             has_missed_step: false,
             may_be_untold: false,
             hearing: Hearing::default(),

@@ -24,6 +24,7 @@ impl Database {
                 self.beginnings.take_unheard(&host).or(is_same.then_some(self.named)).unwrap_or_default();
             self.note_unwatched_use();
             self.note_unheard_spell();
+            self.machine.note_relay(&host);
         }
     }
 
@@ -47,7 +48,7 @@ impl Database {
             self.leftover.note_unheard_spell(&host);
         }
         self.follow_check();
-        self.may_reach_sequences = true;
+        (self.may_reach_sequences, self.may_have_asked_version) = (true, true);
         self.connection.set_hides_sequences(false);
         if self.may_be_held_exclusively() && !self.machine.is_writing() {
             self.machine.doubt_snapshot(UNHEARD_SPELL);
@@ -168,6 +169,8 @@ impl Database {
         if self.is_only_checking && is_start && statement.writes() && !host.is_checking_index() {
             self.follow_check();
         }
+        self.may_have_asked_version |=
+            is_start && self.may_keep_by_version && statement.is_pragma("data_version");
         self.backoff.hear(event, statement);
         self.costs.hear(event, statement, &mut self.connection);
         self.watch_for_sequences(event, statement);
