@@ -65,7 +65,7 @@ const haveSteppedOut = new WeakSet();
 const arePagefold = new WeakMap();
 const state = { isLocking: false, sharesTransactions: false };
 
-const { exec, prepare } = Database.prototype;
+const { exec, prepare, transaction: makeTransaction } = Database.prototype;
 
 /**
  * Knex's pool lends a connection to one transaction at a time.
@@ -153,7 +153,8 @@ const withoutHabit = (db, sql) => (sql === BEGIN_OF_TYPEORM && !mayBeTypeORMs(db
  */
 function watch(db, sql, isPrograms, run) {
   if (!NO_WRITE.test(sql)) noteWrite(db.name, db);
-  if (enclosed.has(db) && !db.inTransaction && !haveSteppedOut.has(db) && (!NO_WRITE.test(sql) || SAVEPOINT.test(sql))) {
+  const hasEnded = enclosed.has(db) && !db.inTransaction && !haveSteppedOut.has(db) && (enclosed.get(db) !== makeTransaction || isPagefold(db));
+  if (hasEnded && (!NO_WRITE.test(sql) || SAVEPOINT.test(sql) || (!isPrograms && sql.startsWith("BEGIN")))) {
     throw new Database.SqliteError("the transaction has ended, so this write would be saved without the rest", "SQLITE_ABORT");
   }
   if (COMMIT.test(sql) && enclosed.has(db) && enclosed.get(db) === attempts.getStore()) {
@@ -250,6 +251,27 @@ Object.assign(Database.prototype, {
   exec(sql) {
     lookForTypeORM(this, sql);
     return watch(this, sql, true, (sql) => exec.call(this, sql));
+  },
+  /**
+   * @this {Database.Database}
+   * @param {(...args: unknown[]) => unknown} work
+   */
+  transaction(work) {
+    const db = this;
+    /**
+     * @this {unknown}
+     * @param {unknown[]} args
+     */
+    function enclose(...args) {
+      if (enclosed.has(db)) return work.apply(this, args);
+      enclosed.set(db, makeTransaction);
+      try {
+        return work.apply(this, args);
+      } finally {
+        enclosed.delete(db);
+      }
+    }
+    return makeTransaction.call(db, typeof work === "function" ? enclose : work);
   },
 });
 

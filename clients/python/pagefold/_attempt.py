@@ -173,6 +173,15 @@ def code_of(error: BaseException | None) -> int:
     return int(getattr(error, "sqlite_errorcode", 0)) & 0xFF
 
 
+def ended_by(cause: BaseException) -> sqlite3.OperationalError:
+    """The error for going on in a transaction that another has rolled back. The rest would be saved without what came before."""
+    error = sqlite3.OperationalError(f"an earlier error has rolled the whole transaction back, and nothing is saved: {cause}")
+    error.__cause__ = cause
+    if is_busy(cause):
+        error.sqlite_errorcode, error.sqlite_errorname = sqlite3.SQLITE_BUSY, "SQLITE_BUSY"
+    return error
+
+
 def note_effects() -> None:
     """Comes before an effect outside the database, such as sending mail.
 

@@ -5,7 +5,7 @@ Python begins a transaction only at its first write, so what was read before wou
 
 import re
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -31,6 +31,11 @@ class _Transaction:
     is_early: bool = True
     #: The program has asked for it, as by `with engine.begin()`.
     is_block: bool = False
+    has_written: bool = False
+    #: SQLite's was open as the last statement began, as it would be on a local file or in a block.
+    was_open: bool = False
+    #: The error that has rolled that back.
+    ended_by: BaseException | None = None
 
 
 _transactions: dict[sqlite3.Connection, _Transaction] = {}
@@ -41,6 +46,13 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
     if (attempt := _attempt.current()) and attempt.db is db and db.in_transaction and _changes_foreign_keys(db, sql):
         raise sqlite3.ProgrammingError("foreign_keys can't change in a transaction's function; set it in a `connect` listener")
     if transaction := _transactions.get(db):
+        if transaction.ended_by:
+            # Its failure would hide that error.
+            if sql.startswith("ROLLBACK"):
+                return sql
+            raise _attempt.ended_by(transaction.ended_by)
+        transaction.was_open = db.in_transaction and (transaction.is_block or transaction.has_written)
+        transaction.has_written = transaction.has_written or _locking.is_write(sql) or bool(_BEGINS_ON_A_FILE.match(sql))
         if transaction.is_early and _SETS_FOREIGN_KEYS.match(sql):
             # SQLite ignores it in a transaction. On a local file all before it would be saved by now.
             _commit(db)
@@ -143,7 +155,14 @@ class Dialect(SQLiteDialect_pysqlite):
         return super().connect(*arguments, **{"timeout": _locking.default_timeout(), **options})
 
     def is_disconnect(self, e: Any, connection: Any, cursor: Any) -> bool:
-        """A connection keeps the token that it was opened with, unless that is in a file. A new one may get a better."""
+        """A connection keeps the token that it was opened with, unless that is in a file. A new one may get a better.
+
+        SQLAlchemy asks this of every error, so it is also where one is noticed that has ended the transaction.
+        """
+        transaction = _transactions.get(db := unwrap(connection))
+        with suppress(sqlite3.ProgrammingError):
+            if transaction and transaction.was_open and not db.in_transaction:
+                transaction.ended_by = transaction.ended_by or e
         is_denied = _attempt.code_of(e) == sqlite3.SQLITE_AUTH
         if is_denied and connection is not None and _locking.is_denied(unwrap(connection)):
             return True
@@ -165,6 +184,9 @@ class Dialect(SQLiteDialect_pysqlite):
 
     def do_commit(self, dbapi_connection: Any) -> None:
         _attempt.check_open(unwrap(dbapi_connection))
+        if (transaction := _transactions.get(unwrap(dbapi_connection))) and transaction.ended_by:
+            self.do_rollback(dbapi_connection)
+            raise _attempt.ended_by(transaction.ended_by)
         _locking.before_commit(unwrap(dbapi_connection))
         _end(unwrap(dbapi_connection))
         _commit(unwrap(dbapi_connection))

@@ -60,7 +60,14 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
         may_skip_check = only_adds and not self._has_unseen_writes()
         # An index that has failed as the migration was being recorded leaves a transaction in which nothing may be checked.
         if not (may_skip_check or self.connection.needs_rollback):
-            super().__exit__(exc_type, exc_value, traceback)
+            try:
+                super().__exit__(exc_type, exc_value, traceback)
+            except BaseException as error:
+                # Django leaves its block open if the check or a deferred statement fails, and the keys off if the commit does.
+                if self.atomic_migration and self.atomic in self.connection.atomic_blocks:
+                    self.atomic.__exit__(type(error), error, error.__traceback__)
+                self.connection.enable_constraint_checking()
+                raise
             return
         try:
             if not exc_type:
