@@ -106,6 +106,10 @@ pub(crate) struct Reading {
     pub is_possible: bool,
     /// Whether no other machine's clock has been heard.
     pub is_alone: bool,
+    /// Whether most machines would have overruled it, were it wrong.
+    pub is_agreed: bool,
+    /// By how many microseconds the date has stepped since this server started.
+    pub stepped: i64,
 }
 
 /// What time it is, though this machine's wall clock may be wrong.
@@ -280,12 +284,17 @@ impl TrustedClock {
             }
         };
         let unbroken = last.filter(|it| it.course.offset.abs_diff(course.offset) <= micros(SKEW));
+        let earlier = last.filter(|it| it.course.steady_clock == course.steady_clock);
+        let stepped =
+            earlier.map_or(0, |it| it.stepped.wrapping_add(course.offset.wrapping_sub(it.course.offset)));
         *last.insert(Reading {
             date,
             course,
             unbroken_since: unbroken.map_or(date, |it| it.unbroken_since),
             is_possible: date >= EARLIEST_DATE,
             is_alone: self.is_alone(),
+            is_agreed: self.has_majority(),
+            stepped,
         })
     }
 

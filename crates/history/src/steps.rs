@@ -42,6 +42,9 @@ struct Step {
     is_unexplained: bool,
     /// Whether a commit has followed.
     has_commits: bool,
+    /// Whether it went back with nothing to explain it or bear it out, and its steady clock still dates the commits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_suspect: bool,
 }
 
 impl Step {
@@ -81,6 +84,7 @@ impl From<&Leaps> for Steps {
             doubt: None,
             is_unexplained: false,
             has_commits: true,
+            is_suspect: false,
         });
         Self { lead: last.lead as i64, open: open.collect(), ..Self::default() }
     }
@@ -120,6 +124,7 @@ impl Steps {
             doubt: None,
             is_unexplained: false,
             has_commits: false,
+            is_suspect: false,
         };
         match self.course.filter(|it| it.steady_clock == now.course.steady_clock) {
             Some(last) => {
@@ -130,6 +135,7 @@ impl Steps {
                 }
             }
             None => {
+                self.leave_course(newest, date);
                 let last = moved(saved, self.lead);
                 let (back, gain) = (between(date, last), (lead - self.lead).min(between(last, date)));
                 if back > IN_STEP {
@@ -138,6 +144,10 @@ impl Steps {
                     // An earlier release may have dated commits by this step, and died before it had saved that.
                     let from = Some(moved(date, -gain)).filter(|it| newest <= after(*it, SMALL_STEP));
                     self.take(step(gain, from.map_or(last, |it| it.max(newest)), false), now, believed);
+                }
+                // A new database must know what a step forward would take back.
+                if self.course.is_none() && self.open.is_empty() && now.stepped < -IN_STEP {
+                    self.open.push(step(now.stepped, date, true));
                 }
                 (self.course, self.since, self.revision) = (Some(now.course), date, self.revision + 1);
             }
@@ -150,6 +160,17 @@ impl Steps {
         if lead.abs() <= IN_STEP && self.open.iter().all(|it| it.by > 0) {
             self.open.retain(|it| it.is_measured);
         }
+    }
+
+    /// No later steady clock can measure the end of a step back. So all that it may have misdated is in doubt for good.
+    fn leave_course(&mut self, newest: Timestamp, date: Timestamp) {
+        let Some(first) = self.open.iter().position(|it| it.is_suspect) else { return };
+        let behind = -self.open[first..].iter().filter(|it| it.is_suspect).map(|it| it.by).sum::<i64>();
+        let Step { to, newest: before, .. } = self.open[first];
+        let doubt = Misdated::new(to.max(before), moved(newest, behind).min(date.max(newest)))
+            .filter(|_| before < newest);
+        doubt.into_iter().for_each(|it| it.add_to(&mut self.settled));
+        self.open.iter_mut().for_each(|it| it.is_suspect = false);
     }
 
     fn take(&mut self, mut step: Step, now: &Reading, believed: Timestamp) {
@@ -165,17 +186,17 @@ impl Steps {
             // Time that was counted before a reboot has come, so a date before that is merely behind.
             let may_be_right = now.is_possible && (step.is_measured || moved(to, TRIM) >= believed);
             let cause = self.cause_of(&step).filter(|_| may_be_right);
+            let is_beyond_drift = step.is_measured && -by > TRIM + drift(self.since, from);
             let start = match cause {
                 Some((cause, true)) => Some(cause.from).filter(|_| cause.newest < newest),
                 _ if !may_be_right => None,
                 // The date may have been ahead from the first.
-                _ if step.is_measured && -by > TRIM + drift(self.since, from) => {
-                    Some(if now.is_alone { Timestamp(0) } else { moved(self.since, by) })
-                }
+                _ if is_beyond_drift => Some(if now.is_alone { Timestamp(0) } else { moved(self.since, by) }),
                 _ => Some(cause.map_or(to, |(cause, _)| cause.from)),
             };
             step.doubt = start.and_then(|start| Misdated::new(start.min(to), newest));
             step.is_unexplained = !matches!(cause, Some((_, true)));
+            step.is_suspect = step.is_unexplained && is_beyond_drift && !now.is_agreed;
         } else if step.is_measured {
             let cause = self.cause_of(&step).map(|(cause, _)| cause).filter(|it| it.newest < newest);
             let behind = cause.and_then(|it| Misdated::new(it.to.max(it.newest), moved(newest, by).min(to)));
@@ -189,8 +210,20 @@ impl Steps {
         }
         self.open.push(step);
         if self.open.len() > MOST_STEPS {
-            self.open.remove(0).doubt.into_iter().for_each(|it| it.add_to(&mut self.settled));
+            self.forget_one();
         }
+    }
+
+    /// A date that is slewed makes many small steps. They are added up, or nothing would show when it is back on its course.
+    fn forget_one(&mut self) {
+        let goes_on = |at: &usize| {
+            let (it, next) = (self.open[*at], self.open[at + 1]);
+            it.is_measured && next.is_measured && it.by.signum() == next.by.signum() && !it.is_suspect
+        };
+        let smallest = (0..self.open.len() - 1).filter(goes_on).min_by_key(|at| self.open[*at].by.abs());
+        let step = self.open.remove(smallest.unwrap_or(0));
+        smallest.into_iter().for_each(|at| self.open[at].by += step.by);
+        step.doubt.into_iter().for_each(|it| it.add_to(&mut self.settled));
     }
 
     /// If a step returns to an earlier course, replaces the steps since then with the times that they have misdated.
