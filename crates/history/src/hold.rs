@@ -7,7 +7,7 @@ use crate::clock::after;
 use crate::keys::{self, Keys};
 use crate::manifest::Manifest;
 use crate::time::SMALL_STEP;
-use crate::{Archive, Checkpoint, DatabaseLabel, Dropped, Error, Folder, History, Presence};
+use crate::{Archive, Checkpoint, DatabaseLabel, Dropped, Error, History, Presence};
 
 impl History {
     /// The end of the hold, while there is one. It ends only by time that has been counted out on a steady clock, or
@@ -91,7 +91,7 @@ impl Archive {
             manifest => manifest?,
         };
         let manifest = manifest.unwrap_or(Manifest::new(now));
-        let found = Folder::list(self.pack_store(), id).await?.read(self.pack_store()).await?;
+        let found = self.own_folder(id).await?.read(self.pack_store()).await?;
         let until = found.checkpoints.iter().map(Checkpoint::hold).fold(manifest.extras.hold, Option::max);
         self.unless_held(until).map(|()| self.drop_at(now, &manifest))
     }

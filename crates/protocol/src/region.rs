@@ -116,6 +116,10 @@ pub enum Request {
     KeepTombstone(Bytes),
     /// In a source: promises to say this again on the same connection, or else to close that. Silence counts as being down.
     KeepInTouch,
+    /// In a follower: lists a database that the source has lost as lost here too, if its name is free.
+    KeepLost(Listing),
+    /// Undoes that.
+    FreeLost(Listing),
 }
 
 /// What only a database's owner does.

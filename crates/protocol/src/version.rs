@@ -71,6 +71,8 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 | region::Request::Seal(_)
                 | region::Request::Redate(..)
                 | region::Request::KeepInTouch
+                | region::Request::KeepLost(_)
+                | region::Request::FreeLost(_)
                 | region::Request::KeepTombstone(_),
             )) => ProtocolVersion::V6,
             Self::Cluster(Cluster::Region(_)) | Self::Manage(_, Manage::Region(_)) => V5,

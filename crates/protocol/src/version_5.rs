@@ -28,6 +28,8 @@ pub fn write_request<T>(request: &Request<T>) -> Option<Request> {
         region::Request::Seal(_)
         | region::Request::Redate(..)
         | region::Request::KeepInTouch
+        | region::Request::KeepLost(_)
+        | region::Request::FreeLost(_)
         | region::Request::KeepTombstone(_) => region::Request::Describe,
         _ => return None,
     })))

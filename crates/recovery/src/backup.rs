@@ -21,6 +21,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::anchored::Anchored;
 use crate::histories::describe;
 use crate::lock::{Activity, Lock};
 use crate::prune::{doomed, prune};
@@ -81,7 +82,8 @@ pub async fn backup(
     verify: bool,
     progress: &Progress,
 ) -> Result<BackedUp, Error> {
-    let (began, now, to) = (Instant::now(), cluster.now().await?, &Remembering::new(to));
+    let (began, now, to) =
+        (Instant::now(), cluster.now().await?, &Remembering::new(Anchored::if_mounted(to)));
     let shortfall = cluster.shortfall(now.latest).await?;
     let lock = Lock::take(to, Activity::Copying).await?;
     let mut doubt = None;

@@ -4,6 +4,7 @@
 //! command. So the cluster needs no key to its backups, and the command none to the cluster's stores.
 //! journal/recovery.md has the design.
 
+mod anchored;
 mod backup;
 mod clock;
 mod cluster;

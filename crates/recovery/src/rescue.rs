@@ -243,7 +243,8 @@ impl<'a> Rescue<'a> {
     fn compare_with_the_rest(&self, Choice { checkpoint, losses, .. }: &mut Choice) {
         let (id, head) = (checkpoint.id, checkpoint.head());
         for (source, tip, found) in &self.sources {
-            let same = found.checkpoints.iter().filter(|it| (it.id, it.head()) == (id, head));
+            let is_same = |it: &&Checkpoint| it.head() == head && (it.id == id || it.is_twin_of(checkpoint));
+            let same = found.checkpoints.iter().filter(is_same);
             // Those of a store that has gone back are wrong about a later history with the same id.
             let is_level = source.survey.newest_of(id).is_some_and(|it| it.head().version >= head.version);
             let marks =

@@ -579,6 +579,12 @@ impl Marked {
     async fn read(&self, name: &str, read: Result<Bytes, PackError>) -> Result<Bytes, PackError> {
         if matches!(read, Err(PackError::Missing(_))) {
             self.unless_wrong(name).await?;
+            if let (number, Some(Finding::Present(mark))) = self.witness(name)
+                && !self.still_has(&mark).await?
+            {
+                self.check(number).await?;
+                return Err(wrong_store(&mark));
+            }
         }
         read
     }

@@ -40,11 +40,23 @@ pub enum Presence {
 }
 
 impl Archive {
-    /// Compares what the two stores have of a database.
+    /// Compares what the two stores have of a database. It fails for a pack store that may be a bare mount point.
     pub async fn presence(&self, id: DatabaseId) -> Result<Presence, Error> {
+        self.presence_in(id, self.own_folder(id).await?).await
+    }
+
+    /// The same in any pack store, for a repair, which must be able to look at one that is lost.
+    pub async fn apparent_presence(&self, id: DatabaseId) -> Result<Presence, Error> {
+        self.presence_in(id, Folder::list(self.pack_store(), id).await?).await
+    }
+
+    pub(crate) async fn own_folder(&self, id: DatabaseId) -> Result<Folder, Error> {
+        Folder::list_own(self.pack_store(), id).await?.and_elsewhere(self.pack_store(), None).await
+    }
+
+    /// The folder is listed first, since a manifest is published before its checkpoint.
+    async fn presence_in(&self, id: DatabaseId, mut folder: Folder) -> Result<Presence, Error> {
         let (store, keys) = ((self.placement)(id), Keys::of(id));
-        // In this order, since a manifest is published before its checkpoint.
-        let mut folder = Folder::list(self.pack_store(), id).await?;
         folder.search(self.pack_store()).await?;
         let sequence = Manifest::get(&*store, &keys).await?.map(|manifest| manifest.sequence);
         Ok(match keys::get(&*store, &keys.fence).await? {

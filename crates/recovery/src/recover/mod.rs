@@ -287,7 +287,14 @@ async fn survey_and_recover(
         recovery.note_unreadable(own.survey, &databases, &BTreeMap::new()).await?;
     }
     let described: BTreeSet<_> = databases.values().flat_map(ids).collect();
-    databases.retain(|_, tips| tips.iter().any(|(_, tip)| options.includes(&tip.label.name)));
+    for (_, tips) in
+        databases.extract_if(.., |_, tips| !tips.iter().any(|(_, tip)| options.includes(&tip.label.name)))
+    {
+        // A cluster that is in use may be taking one database out of another's backup.
+        if recovery.inventory.is_empty() {
+            recovery.leave_out(&tips);
+        }
+    }
     options.check_choices(&databases).map_err(|error| recovery.outage.clone().unwrap_or(error))?;
     databases.retain(|origin, tips| recovery.is_in_reach(*origin, tips));
     if !options.dry_run {

@@ -30,6 +30,7 @@ const COUNTING_FOR_EACH: Duration = Duration::from_micros(100);
 /// A database of which no server has reported for so many of those questions is asked itself.
 const MISSED_REPORTS: u32 = 5;
 const SHOW_EVERY: Duration = Duration::from_millis(500);
+const TO_COPY_ABSENCES: Duration = Duration::from_secs(5);
 const CHORES_EVERY: Duration = Duration::from_secs(60);
 /// How many batches are under way for databases that are known to have commits, and how many for the others. Those may be waiting for
 /// a cell that is down.
@@ -135,6 +136,8 @@ pub async fn follow(
     pair.source
         .change_from(&source, Change::AddFollower(Peer { identity: follower.identity, url: to }))
         .await?;
+    // Before the follower is said to have caught up. If this fails, the chores do it or say why not.
+    _ = timeout(TO_COPY_ABSENCES, pair.copy_absences(source.identity)).await;
     let (entries, listeners, watched, unsent, counted, outage) = Default::default();
     let (due_turns, blind_turns) = (Semaphore::new(DUE_TURNS), Semaphore::new(BLIND_TURNS));
     let identity = follower.identity;

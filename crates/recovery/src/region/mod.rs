@@ -13,7 +13,7 @@ mod shortfall;
 mod stream;
 mod touch;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 
@@ -47,6 +47,8 @@ pub struct Pair {
     windows: RefCell<HashMap<String, Rc<Semaphore>>>,
     in_source: Remains,
     in_follower: Remains,
+    /// The serial of the source's ties while its last commits were taken.
+    drained_at: Cell<Option<u64>>,
 }
 
 impl Pair {
@@ -64,6 +66,7 @@ impl Pair {
             windows: RefCell::default(),
             in_source: Remains::default(),
             in_follower: Remains::default(),
+            drained_at: Cell::default(),
         }
     }
 }

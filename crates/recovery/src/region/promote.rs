@@ -72,6 +72,14 @@ pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Erro
     pair.open_all(&mut promoted, own.ties.promotion.is_none()).await?;
     if is_reached || own.ties.promotion.is_some() {
         match pair.source.change(Change::Fence(own.identity)).await {
+            // A server of protocol version 5 heeds no seal.
+            Ok(fenced) if pair.drained_at.get().is_some_and(|serial| serial != fenced.ties.serial) => {
+                return Err(Error::Refused(
+                    "the follower is promoted, but the source's fence was lifted meanwhile, so that may have later commits. \
+                     It is fenced again; compare `pagefold log` in both, and export what only the source has"
+                        .into(),
+                ));
+            }
             Ok(_) => promoted.is_fenced = true,
             Err(error) if is_reached && promoted.is_whole => {
                 promoted.problems.push(format!("the source may not be fenced any more: {error}"));
@@ -149,8 +157,10 @@ impl Pair {
     /// Takes the last commits of a source that was `fenced`, and seals that fence. Returns the source's date after them.
     async fn drain_for_good(&self, fenced: &Overview) -> Result<Timestamp, Error> {
         self.drain(fenced.identity, true).await?;
+        self.copy_lost_names(fenced.identity).await?;
         let sealed = overview(self.source.ask(Request::Seal(fenced.ties.serial)).await?)?;
         let has_held = (sealed.identity, &sealed.ties) == (fenced.identity, &fenced.ties);
+        self.drained_at.set(has_held.then_some(fenced.ties.serial));
         has_held
             .then_some(sealed.date)
             .ok_or_else(|| Error::Refused("the source's fence may have been lifted meanwhile".into()))

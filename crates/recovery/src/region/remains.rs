@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use pagefold_client::Name;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Folder};
 use pagefold_protocol::admin::Listing;
@@ -77,9 +78,29 @@ impl Remains {
 }
 
 impl Pair {
-    /// Copies what belongs to no copy: the source's log of actions, and its tombstones of databases that are gone. Only by
-    /// those does a backup learn of their drops, if it goes on from the follower.
+    /// Copies what belongs to no copy: the source's log of actions, and its word on the databases that it lacks.
     pub(super) async fn copy_the_rest(&self, source: u64) -> Result<(), Error> {
+        self.copy_absences(source).await.and(copy_shared(&self.source, &self.follower).await)
+    }
+
+    /// Has the follower keep just those names that the source has yet to recover, or an application could create them anew.
+    pub(super) async fn copy_lost_names(&self, source: u64) -> Result<(), Error> {
+        let (own_names, own_lost) = names_and_lost(&self.follower).await?;
+        let (names, lost) = names_and_lost(&self.source).await?;
+        self.source_with(source).await?;
+        let to_free = own_lost.into_iter().filter(|it| !names.contains(&it.name)).map(Request::FreeLost);
+        let to_keep = lost.into_iter().filter(|it| !own_names.contains(&it.name)).map(Request::KeepLost);
+        let ask = async |request| self.follower.ask(request).await.map(drop);
+        stream::iter(to_free.chain(to_keep))
+            .map(ask)
+            .buffer_unordered(PARALLEL_TOMBSTONES)
+            .try_collect()
+            .await
+    }
+
+    /// Copies those names, and the source's tombstones. Only by these does a backup learn of their drops, if it goes on from the
+    /// follower.
+    pub(super) async fn copy_absences(&self, source: u64) -> Result<(), Error> {
         let tombstones = async {
             let (subjects, _) = self.census(source).await?;
             let theirs = self.in_source.search(&self.source, Checkpoint::is_tombstone).await?;
@@ -97,6 +118,15 @@ impl Pair {
             };
             stream::iter(missing).map(keep).buffer_unordered(PARALLEL_TOMBSTONES).try_collect::<()>().await
         };
-        tombstones.await.and(copy_shared(&self.source, &self.follower).await)
+        self.copy_lost_names(source).await.and(tombstones.await)
     }
+}
+
+async fn names_and_lost(cluster: &Cluster) -> Result<(BTreeSet<Name>, Vec<Listing>), Error> {
+    // In this order, a name without a database is one that is lost.
+    let listed = cluster.call(|admin| admin.list()).await?;
+    let inventory = cluster.call(|admin| admin.inventory()?.whole()).await?;
+    let ids = BTreeSet::from_iter(inventory.iter().map(|(listing, _)| listing.id));
+    let names = listed.iter().map(|it| it.name.clone()).collect();
+    Ok((names, listed.into_iter().filter(|it| !ids.contains(&it.id)).collect()))
 }

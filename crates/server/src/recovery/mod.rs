@@ -50,7 +50,7 @@ pub async fn examine(groups: &Groups, archive: &Archive, database: DatabaseId) -
     if groups.known(database).is_none() {
         return Ok(Condition::Lost);
     }
-    Ok(match (state, archive.presence(database).await.map_err(refusal::of)?) {
+    Ok(match (state, archive.apparent_presence(database).await.map_err(refusal::of)?) {
         (Some(State::Destroyed), _) | (_, Presence::Destroyed) => Condition::Destroyed,
         (None, _) | (_, Presence::Stale) => Condition::Lost,
         (Some(_), Presence::Current | Presence::Unused) => Condition::Present,
@@ -142,7 +142,10 @@ impl Node {
                 Lock::of(&self.groups, store, run).await?.release().await?;
                 self.recover_ties_without_databases().await?;
             }
-            Request::KeepName(lost) => self.keep_name(lost).await?,
+            Request::KeepName(lost) => {
+                self.admit_recovery(lost.id).await?;
+                self.keep_name(lost).await?;
+            }
             Request::IsExpected(lost) => return self.is_expected(lost).await.map(Answer::Expected),
             Request::SetUntold(new) => untold::set(&self.groups.first(), &new).await?,
             Request::ListUntold { after } => {
@@ -178,8 +181,7 @@ impl Node {
 
     /// Gives a free name to a lost id, as seeding does. Once the id has a successor that is too late, since the database
     /// may have come back and been dropped.
-    async fn keep_name(&self, lost: Listing) -> Result<(), Refusal> {
-        self.admit_recovery(lost.id).await?;
+    pub async fn keep_name(&self, lost: Listing) -> Result<(), Refusal> {
         let (first, lost) = (self.groups.first(), Listing { group: self.groups.number_of(lost.id), ..lost });
         let name = crate::catalog::key(&first, lost.name.as_str());
         if name.get().await?.is_none()
@@ -516,7 +518,7 @@ impl Node {
     }
 
     /// Frees a name that only a recovery has taken, since that may have failed, and this one be from another source.
-    async fn free_if_expected(&self, name: &Name, named: DatabaseId) -> Result<bool, Refusal> {
+    pub async fn free_if_expected(&self, name: &Name, named: DatabaseId) -> Result<bool, Refusal> {
         let is_expected = self.is_expected(named).await?;
         if is_expected {
             self.catalog.free_name_of(name, named).await?;

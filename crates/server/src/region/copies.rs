@@ -141,6 +141,9 @@ impl Node {
     }
 
     async fn unless_taken(&self, Listing { name, id, .. }: &Listing) -> Result<(), Refusal> {
+        if let Some(named) = self.catalog.listed(name).await? {
+            self.free_if_expected(name, named).await?;
+        }
         match self.look_up(name).await? {
             Some(other) if other != *id => {
                 Err(Refusal::Later(format!("an earlier {name} has yet to be dropped")))

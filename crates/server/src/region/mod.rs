@@ -69,6 +69,8 @@ pub struct Region {
     has_changed: Notify,
     /// Every request asks this, so it takes no lock.
     is_read_only: AtomicBool,
+    /// Whether the ties have been compared with those in some cell of the pack store.
+    has_compared_ties: AtomicBool,
     /// The uptime at which the first group last said that there was no follower.
     was_alone: Mutex<Option<u64>>,
     /// Each group's [`Record::closed`], as this server last saw it.
@@ -88,6 +90,7 @@ impl Region {
             ties,
             has_changed,
             is_read_only,
+            has_compared_ties: false.into(),
             was_alone,
             closed,
             drained,
@@ -147,15 +150,15 @@ impl Region {
     }
 
     /// Changes the ties, if they have any `serial` that is given. It succeeds only once every group has them, but tells all
-    /// that it can in any case.
-    async fn change(&self, change: &Change, serial: Option<u64>) -> Result<(), Refusal> {
+    /// that it can in any case. Unless the cluster `keeps_seals`, any fence may be a sealed one.
+    async fn change(&self, change: &Change, serial: Option<u64>, keeps_seals: bool) -> Result<(), Refusal> {
         let (asked, first) = (self.guard.now(), self.groups.first());
         self.groups.every_store().await?;
         loop {
             let (stored, sealed) = (self.read(&first).await?, seal(&first).get().await?);
             let old = stored.clone().unwrap_or_default();
             let new = Record {
-                ties: ties::after_checked(&old.ties, change, serial, sealed.is_some())?,
+                ties: ties::after_checked(&old.ties, change, serial, sealed.is_some() || !keeps_seals)?,
                 ..old.clone()
             };
             let swaps = [

@@ -3,6 +3,7 @@
 //! They are kept in every group's cell of the pack store. A recovery in place reads them before it brings a database back, and
 //! until then none is created. The cluster is then the same follower, or the same source and one that has been down.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -46,7 +47,8 @@ fn later(error: PackError) -> Refusal {
 
 /// The newest ties of each cluster that has used a group's cell.
 async fn read_stored(store: &dyn PackStore, group: u16) -> Result<Vec<StoredTies>, Refusal> {
-    let (objects, mut stored) = (store.list(&folder(group)).await.map_err(later)?, Vec::<StoredTies>::new());
+    let (objects, mut stored) =
+        (store.list_own(&folder(group)).await.map_err(later)?, Vec::<StoredTies>::new());
     for object in objects.iter().rev().filter(|it| !it.is_unfinished()) {
         if stored.iter().any(|newer| object.name.contains(&format!("/{:016x}-", newer.identity))) {
             continue;
@@ -127,8 +129,16 @@ impl Node {
         }
     }
 
-    async fn compare_stored_ties(&self) -> Result<(), Refusal> {
-        let compare = async |number| {
+    /// For a takeover. A commit store without ties may be a copy from before them, so some cell must have been asked.
+    pub async fn look_for_ties(&self, group: u16) -> Result<(), Refusal> {
+        if self.region.ties().serial > 0 || self.region.has_compared_ties.load(SeqCst) {
+            return Ok(());
+        }
+        self.compare_ties_in(group).await
+    }
+
+    async fn compare_ties_in(&self, number: u16) -> Result<(), Refusal> {
+        let compare = async {
             let stored = read_stored(self.archive.pack_store(), number).await?;
             if stored.is_empty() && self.region.ties().serial == 0 {
                 return Ok(());
@@ -141,9 +151,13 @@ impl Node {
                 None => self.store_ties().await,
             }
         };
+        compare.await.inspect(|()| self.region.has_compared_ties.store(true, SeqCst))
+    }
+
+    async fn compare_stored_ties(&self) -> Result<(), Refusal> {
         let count = if self.region.ties().serial == 0 { 1 } else { usize::MAX };
         let numbers = Vec::from_iter(self.groups.all().iter().take(count).map(|group| group.number));
-        join_all(numbers.into_iter().map(compare)).await.into_iter().collect()
+        join_all(numbers.into_iter().map(|number| self.compare_ties_in(number))).await.into_iter().collect()
     }
 
     /// Before a `lost` database comes back from this pack store, takes on the ties of the cluster that had it.

@@ -26,6 +26,8 @@ impl Node {
         | Request::Adopt(..)
         | Request::Publish(_)
         | Request::Undrop(_)
+        | Request::KeepLost(_)
+        | Request::FreeLost(_)
         | Request::Redate(..) = request
         {
             self.region.require_following().await?;
@@ -41,6 +43,8 @@ impl Node {
                 return self.overview().await;
             }
             Request::KeepTombstone(tombstone) => self.keep_tombstone(&tombstone).await?,
+            Request::KeepLost(lost) => self.keep_name(lost).await?,
+            Request::FreeLost(lost) => _ = self.free_if_expected(&lost.name, lost.id).await?,
             Request::Redate(id, at) => self.redate_copy(id, at).await?,
             // A session answers this itself.
             Request::KeepInTouch => {}
@@ -127,7 +131,7 @@ impl Node {
             self.check_fit_to_follow(source).await?;
         }
         tracing::warn!(?change, "the cluster's ties to another region are being changed");
-        self.region.change(change, serial).await?;
+        self.region.change(change, serial, self.upgrade.is_complete(ProtocolVersion::V6)).await?;
         match change {
             Change::Follow(_) | Change::AddFollower(_) => self.store_ties().await?,
             // These must work while the pack store is down. A recovery that misses one takes no writes until an operator acts.

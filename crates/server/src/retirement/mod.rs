@@ -9,6 +9,7 @@ mod turn;
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::{Access, Grant};
 use pagefold_history::Folder;
@@ -82,7 +83,7 @@ async fn carry_out(
             Err(cancelled(cell))
         }
         Retirement::Copy { cell, into } => {
-            copy(store_of(cell)?, store_of(into)?, turn).await?;
+            copy(store, [cell, into].map(Into::into), store_of(cell)?, store_of(into)?, turn).await?;
             // Once the two are one cell, nobody would look for checkpoints without them.
             Folder::complete_signposts(store, &[cell.into(), into.into()]).await.map_err(crate::refusal::of)
         }
@@ -187,9 +188,18 @@ async fn delete_all(store: &dyn PackStore, names: BTreeSet<String>) -> Result<()
     stream::iter(deletes).buffer_unordered(PARALLEL_COPIES).try_collect().await
 }
 
-async fn copy(from: &dyn PackStore, to: &dyn PackStore, turn: &Turn) -> Result<(), Refusal> {
+async fn copy(
+    store: &dyn PackStore,
+    cells: [usize; 2],
+    from: &dyn PackStore,
+    to: &dyn PackStore,
+    turn: &Turn,
+) -> Result<(), Refusal> {
+    // A mount can come or go at any time.
+    let check_marks = || try_join_all(cells.map(|cell| check_mark(store, cell).boxed()));
     let present: BTreeSet<_> = to.list("").await.map_err(later)?.into_iter().map(|it| it.name).collect();
     let mut objects = from.list("").await.map_err(later)?;
+    check_marks().await.map_err(later)?;
     objects.retain(|it| {
         let is_about_bucket = ABOUT_THE_BUCKET.contains(&&*it.name) || it.name.starts_with(COPIED);
         !it.is_unfinished() && !is_about_bucket && !present.contains(&it.name)
@@ -214,7 +224,7 @@ async fn copy(from: &dyn PackStore, to: &dyn PackStore, turn: &Turn) -> Result<(
     let copy_unless_over = async |name: String| {
         if failure.get().is_none()
             && !turn.is_cancelled()
-            && let Err(error) = copy_one(name).await
+            && let Err(error) = copy_one(name).await.and(check_marks().await)
         {
             _ = failure.set(error);
         }

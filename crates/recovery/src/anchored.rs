@@ -1,0 +1,71 @@
+//! Telling a backup's folder from the bare mount point that is in its place while it is unmounted.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use pagefold_store::{PackEntry, PackError, PackStore};
+
+use crate::survey::BACKUP_MARKER;
+
+/// Once the place has been seen to have a backup's marker, a request counts only if that is there before and after it.
+pub struct Anchored {
+    store: Arc<dyn PackStore>,
+    had_marker: AtomicBool,
+}
+
+impl Anchored {
+    pub fn if_mounted(store: Arc<dyn PackStore>) -> Arc<dyn PackStore> {
+        if store.may_be_unmounted() { Arc::new(Self { store, had_marker: false.into() }) } else { store }
+    }
+
+    async fn check(&self) -> Result<(), PackError> {
+        let had_marker = self.had_marker.load(SeqCst);
+        match self.store.get(BACKUP_MARKER).await {
+            Err(PackError::Missing(_)) if had_marker => Err(PackError::Unavailable(format!(
+                "{BACKUP_MARKER} has just vanished; check the backup's mount"
+            ))),
+            Err(PackError::Missing(_)) => Ok(()),
+            found => found.map(|_| self.had_marker.store(true, SeqCst)),
+        }
+    }
+
+    async fn guard<T>(&self, request: impl Future<Output = Result<T, PackError>>) -> Result<T, PackError> {
+        self.check().await?;
+        let outcome = request.await;
+        self.check().await.and(outcome)
+    }
+}
+
+#[async_trait]
+impl PackStore for Anchored {
+    async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        self.guard(self.store.put(name, content)).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Bytes, PackError> {
+        self.guard(self.store.get(name)).await
+    }
+
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
+        self.guard(self.store.get_range(name, range)).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        self.guard(self.store.list(folder)).await
+    }
+
+    async fn folders(&self) -> Result<Vec<String>, PackError> {
+        self.guard(self.store.folders()).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), PackError> {
+        self.guard(self.store.delete(name)).await
+    }
+
+    fn may_be_unmounted(&self) -> bool {
+        true
+    }
+}

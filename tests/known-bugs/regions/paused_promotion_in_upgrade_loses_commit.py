@@ -1,0 +1,57 @@
+#!/usr/bin/python3
+"""While the source has a server of 5645dc8 left, `promote` can say "with every commit", and lack an acknowledged one.
+
+`promote` is paused after it has taken the last commits. The follower is still read-only, so the operator lifts the fence with
+`--follower-was-not-promoted`, and an application commits. Then `promote` wakes, succeeds, and fences the source again.
+
+Cause: until the upgrade is complete, a server answers `Seal` as if it had sealed the fence, and does nothing
+(server/src/region/requests.rs). The command's last `Fence` does not notice that it was lifted
+(recovery/src/region/promote.rs).
+
+Control: both of the source's servers are of this release. Set PREVIOUS to the programs of 5645dc8.
+"""
+
+import itertools
+import signal
+import time
+
+from lib import BIN, CONTROL, TMP, elsewhere, etcd, give_up, kill_tree, make, pf, previous, serve, spawn, sync, using, verdict
+
+SUM = "SELECT sum(a) FROM t"
+aim, end = 8, time.time() + 180
+for n in itertools.count():
+    time.time() < end or give_up("the command was never paused at that step")
+    store = etcd(f"etcd{n}")
+    shared = "127.0.0.1:0", "--etcd", store.url, "--packs", f"{TMP}/packs{n}"
+    with using(BIN if CONTROL else previous()):
+        other = serve(f"other{n}", *shared)
+    source, follower = serve(f"source{n}", *shared), serve(f"follower{n}")
+    make(source, "shop")
+    sync(source, follower)
+    # The command goes on in short steps, until the source has been fenced for a few of them.
+    log, seen = open(TMP + "/log"), ""
+    log.read()
+    promote, steps = spawn(follower.url, "promote"), aim
+    while steps and promote.poll() is None:
+        promote.send_signal(signal.SIGCONT)
+        time.sleep(0.0002)
+        promote.send_signal(signal.SIGSTOP)
+        time.sleep(0.02)
+        seen += log.read()
+        steps -= "change=Fence" in seen
+    aim = max(1, aim - 2) if "change=Promote" in seen else aim + 1
+    if "change=Promote" not in seen:
+        lifted = pf(source.url, "promote", "--follower-was-not-promoted")
+        if "has been promoted, or may be" in lifted.stderr:
+            verdict(False, "the fence could not be lifted once the last commits were taken")
+        if lifted.returncode == 0:
+            # The other server hears of it a moment later.
+            time.sleep(2)
+            make(source, "shop", 2)
+            promote.send_signal(signal.SIGCONT)
+            if promote.wait(60) == 0 and (found := elsewhere(follower.url, "shop", SUM)) != [[3]]:
+                verdict(
+                    True, f"a sum of 3 was acknowledged, the follower has {found}, and promote said: {promote.said().strip()}"
+                )
+    for process in promote, source, follower, other, store:
+        kill_tree(process)
