@@ -59,6 +59,7 @@ mod single_flight;
 mod sizes;
 mod sole_use;
 mod stages;
+mod stamps;
 mod storage;
 mod tenant;
 mod throttle;

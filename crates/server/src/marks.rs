@@ -32,6 +32,8 @@ use crate::sole_use::{self, Permission, SoleUse};
 
 const REMINDERS: &str = "cells";
 const CHECK_EVERY: Duration = Duration::from_secs(3);
+const STAMP_EVERY: Duration = Duration::from_secs(60);
+const TO_STAMP: Duration = Duration::from_secs(2);
 /// How long a server that finds a mark has to say so, before that counts as lost.
 const TO_OBJECT: Duration = Duration::from_secs(7);
 /// How many of a group's databases are looked for in a pack store that is to get its first mark.
@@ -178,6 +180,23 @@ impl Marked {
     /// The mark of this server's home, while it is using that.
     pub fn home_mark(&self) -> Option<String> {
         self.findings.lock().get(&self.home)?.clone().mark().ok()
+    }
+
+    /// See [`crate::stamps`].
+    pub async fn stamp(&self) {
+        if let Some((home, mark)) = self.groups.numbered(self.home).zip(self.home_mark())
+            && self.sole_use.is_some()
+            && let Ok(Err(error)) = timeout(TO_STAMP, crate::stamps::stamp(&home, self, &mark)).await
+        {
+            tracing::debug!(%error, "could not stamp the pack store");
+        }
+    }
+
+    pub async fn keep_stamping(self: Arc<Self>) {
+        loop {
+            sleep(STAMP_EVERY).await;
+            self.stamp().await;
+        }
     }
 
     /// Tells this server's copies that the pack store is in use.
@@ -600,8 +619,8 @@ impl Finding {
                  with --packs at a copy of the pack store",
             )),
             Self::MayBeTaken => Err(unavailable(
-                "this server's --data or etcd is in a new place, so it may be a copy whose original still needs these packs. \
-                 If the original will never run again, or these packs are a copy too, run `pagefold recover`. Otherwise \
+                "this server's --data or etcd is in a new place or has gone back, so it may be a copy whose original still needs these \
+                 packs. If the original will never run again, or these packs are a copy too, run `pagefold recover`. Otherwise \
                  restart this one with --packs at a copy of the pack store",
             )),
         }

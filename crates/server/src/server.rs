@@ -158,6 +158,7 @@ impl Server {
         if let Some(marked) = marked {
             has_packs = timeout(FIRST_CHECK_OF_PACKS, marked.check_all()).await.is_ok();
             tasks.spawn(marked.clone().keep_answering_copies());
+            tasks.spawn(marked.clone().keep_stamping());
             tasks.spawn(node.marked.get_or_init(|| marked).clone().keep_checking());
         } else {
             tasks.spawn(crate::marks::note_supervised(node.members.home.clone()));

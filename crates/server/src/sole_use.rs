@@ -11,8 +11,8 @@
 //! An original that is paused can do neither. So a server whose commit store has [moved](crate::whereabouts) also keeps out
 //! for as long as one of those that it calls takes the connection and says nothing.
 //!
-//! One that is stopped leaves no sign. So if the commit store is in a new place and the pack store is not, the server keeps
-//! out until an operator has said, by `pagefold recover`, that the original will not come back.
+//! One that is stopped leaves only its [stamps]. So if the commit store lacks the last, or is in a new place and the pack store is
+//! not, the server keeps out until an operator has said, by `pagefold recover`, that the original will not come back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,8 +30,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::contact::{AT_ONCE, Contact, Outcome, Question, read_contacts, secret_key};
 use crate::groups::{Group, Groups};
 use crate::keys::Key;
-use crate::members;
 use crate::whereabouts::{Places, Whereabouts};
+use crate::{members, stamps};
 
 /// How often a server looks for a question.
 pub const LISTEN_EVERY: Duration = Duration::from_secs(2);
@@ -261,6 +261,9 @@ impl SoleUse {
         if !matches!(calls, Calls::Peer) && self.is_move_unconfirmed(group).await.map_err(unavailable)? {
             return Ok(Permission::Unconfirmed);
         }
+        if !matches!(calls, Calls::Peer) && !self.catch_up(group, store, mark).await? {
+            return Ok(Permission::Unconfirmed);
+        }
         if let Calls::Ask(originals) = calls {
             // The pack store is a copy too, or else the original is cut off from it.
             for name in originals {
@@ -277,6 +280,22 @@ impl SoleUse {
             }
         }
         self.take(group).await.map(|()| Permission::Granted)
+    }
+
+    /// False if the commit store is [behind](stamps) a pack store that it shares with its original, and has no operator's word.
+    async fn catch_up(&self, group: &Group, store: &dyn PackStore, mark: &str) -> Result<bool, PackError> {
+        if !stamps::is_behind(group, store, mark).await? {
+            return Ok(true);
+        }
+        let [_, packs] = self.whereabouts(group);
+        let is_at_home = self.verdicts.lock().get(&self.home) == Some(&Permission::Granted);
+        if is_at_home
+            || self.is_move_confirmed.load(SeqCst)
+            || packs.has_moved().await.map_err(unavailable)?
+        {
+            return stamps::stamp(group, store, mark).await.map(|()| true);
+        }
+        Ok(false)
     }
 
     /// Unless the commit store has moved, a server that is paused is taken for a peer, which must hold nobody up.

@@ -348,7 +348,10 @@ impl Node {
             tracing::warn!(%refusal, "left without saying so; others will wait for the lease to run out");
         }
         fold_for(owners).await;
-        self.remove_contact().await;
+        tokio::join!(
+            self.remove_contact(),
+            futures::future::OptionFuture::from(self.marked.get().map(|it| it.stamp()))
+        );
     }
 
     /// Stops at once, and tells nobody.
