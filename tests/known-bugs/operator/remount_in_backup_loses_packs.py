@@ -23,7 +23,9 @@ BACKUP = TMP + "/backup"
 
 def after_next_pack(*words):
     while not glob.glob(BACKUP + "/*/*/*.pack"):
-        if backup.poll() is not None:
+        if backup.poll() and words[0] == "umount":
+            break
+        if backup.returncode is not None:
             give_up("the backup has ended: " + backup.said())
         time.sleep(0.001)
     server.send_signal(signal.SIGSTOP)

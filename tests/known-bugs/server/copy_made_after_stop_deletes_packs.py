@@ -1,0 +1,25 @@
+#!/usr/bin/python3
+"""etcd is copied after its cluster has stopped. With the same URLs and --packs, the copy deletes packs that the original needs.
+
+Cause: it sees just what the original would after a restart (journal/copies-of-a-cluster.md).
+"""
+import glob
+import os
+import subprocess
+
+from lib import TMP, connect, etcd, need, pf, serve, verdict
+
+store, url = etcd(7710)
+first = serve(7701, '--etcd', url, '--packs', TMP + '/packs', data=TMP + '/first')
+connect('shop').execute('CREATE TABLE t(a)')
+need(pf('gc', 'shop').returncode == 0, 'gc failed')
+packs = glob.glob(TMP + '/packs/*/*/*.pack')
+need(packs, 'nothing was folded')
+first.terminate(), first.wait()
+store.kill(), store.wait()
+subprocess.run(['cp', '-a', TMP + '/etcd7710', TMP + '/etcd7720'], check=True)
+os.rename(TMP + '/etcd7710', TMP + '/original')
+os.rename(TMP + '/etcd7720', TMP + '/etcd7710')
+serve(7702, '--etcd', etcd(7710)[1], '--packs', TMP + '/packs', data=TMP + '/copy')
+pf('drop', 'shop', '--forever', '--yes')
+verdict(not all(map(os.path.exists, packs)), "`drop --forever` on the copy deleted the original's packs")
