@@ -244,6 +244,12 @@ impl History {
         all
     }
 
+    /// Those of them that a mirror is to keep, and that the manifest may lack.
+    pub(crate) fn doubts_of_commits(&self) -> Vec<Misdated> {
+        let steps = self.steps(self.believed().time);
+        steps.doubts_of_commits().chain(steps.settled.iter().copied()).collect()
+    }
+
     /// Whether the manifest has other doubts.
     pub(crate) fn has_unsaved_doubts(&self) -> bool {
         let (steps, manifest) = (self.steps(self.believed().time), self.manifest());

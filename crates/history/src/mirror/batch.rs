@@ -115,7 +115,14 @@ impl Policy {
 impl History {
     /// A hash of what a mirror needs apart from commits.
     pub fn policy_hash(&self) -> u64 {
-        xxh3_64(&keys::encode(&Policy::of(&self.manifest())))
+        xxh3_64(&keys::encode(&self.policy(&self.manifest())))
+    }
+
+    /// A manifest's policy, with the doubts that it has yet to get.
+    pub(super) fn policy(&self, manifest: &Manifest) -> Policy {
+        let mut policy = Policy::of(manifest);
+        self.doubts_of_commits().into_iter().for_each(|it| it.add_to(&mut policy.misdated));
+        policy
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use pagefold_format::{Delta, PageNo, PageSet, Timestamp, Version, pages_above, truncate_set};
 
-use super::batch::{Batch, Content, Entry, Part, Policy, kept};
+use super::batch::{Batch, Content, Entry, Part, kept};
 use crate::revision::Revision;
 use crate::{Change, Commit, Error, History, MAX_INLINE_BYTES, Summary};
 
@@ -43,7 +43,7 @@ impl History {
         through: Option<Timestamp>,
     ) -> Result<Option<Shipment>, Error> {
         let (head, manifest) = (self.head().version, self.manifest());
-        let (sequence, policy) = (manifest.sequence, Policy::of(&manifest));
+        let (sequence, policy) = (manifest.sequence, self.policy(&manifest));
         drop(manifest);
         let first = base.version.next();
         let last = head.min(Version(first.0 + (most_bytes / SMALL_CHANGE / 4) as u64));
