@@ -49,7 +49,7 @@ A lone server's folder has two names: its path with the host's name, and its pat
 
 ## What nothing can do
 
-A copy in the very place of its original, as on a cloned machine or in another namespace with the same URLs, sees what the original sees after a restart. To keep it out, every restart would need an operator.
+If it has the [last stamp](bugs/copy-in-originals-place-deletes-packs.md), a copy in the very place of its original, as on a cloned machine or in another namespace with the same URLs, sees what the original sees after a restart. To keep it out, every restart would need an operator.
 A store on which only version 4 has run has no record of its place. And `recover` on a rehearsal's copy takes the pack store, as it would from an empty cluster.
 
 | option | why it was not built |
@@ -63,7 +63,7 @@ A copy whose etcd has the original's URLs, and that can't call the original, see
 
 ### Why, and what the second one does
 
-Leave the `cp` and the renames out of `server/copy_of_stopped_server_deletes_packs`, and it restarts etcd and starts a new server. That server reads the same bytes from both stores, gets the same answers to its calls, and has the same settings.
+Leave the `cp` and the renames out of `server/copy_made_after_stop_deletes_packs`, and it restarts etcd and starts a new server. That server reads the same bytes from both stores, gets the same answers to its calls, and has the same settings.
 So any rule that stops the copy also stops a cluster that comes back from a power cut on new servers. The same holds for the client in `server/copy_under_same_urls_takes_address`.
 
 We weighed taking a `--data` that the cluster has never seen for a move, if etcd has had an election since the last server ran. It was not built: a cloned machine passes it, and a pool that is replaced after the loss of its rack does not.
