@@ -181,7 +181,7 @@ fn a_fork_copies_nothing_goes_its_own_way_and_outlives_its_parent() {
     parent.run("UPDATE t SET body = 'parent' WHERE id = 1");
     pagefold.command(&["gc", "shop"]);
     let stored = pack_bytes(&pagefold);
-    pagefold.command(&["fork", "shop", "trial", "--at", &time]);
+    pagefold.command(&["fork", "shop", "trial", "--at", &time, "--same-tenant"]);
     assert_eq!(pack_bytes(&pagefold), stored);
     assert!(!pagefold.client(binary()).args(["fork", "shop", "trial"]).output().unwrap().status.success());
 

@@ -94,7 +94,7 @@ fn the_chain_goes_on_through_restarts_forks_restores_and_collection() {
     pagefold.start();
     assert_eq!(json(&pagefold, "log shop"), log);
 
-    run(&pagefold, "fork shop trial --version 3");
+    run(&pagefold, "fork shop trial --version 3 --same-tenant");
     assert_eq!(digest(&pagefold, "trial"), early);
     pagefold.open("trial").run("UPDATE t SET price = 2 WHERE id = 1");
     run(&pagefold, "restore shop --version 3");

@@ -19,7 +19,7 @@ use crate::source::Scratch;
 /// The two share their packs and their past, and go their own ways from there. Either can be dropped. A token reads the
 /// versions from before the fork only if its scope covers the database that made them.
 ///
-/// Where tokens are in use, the fork may be another tenant's. So the version is first read whole. If deleted rows have left
+/// The fork may be another tenant's, now or later. So the version is first read whole. If deleted rows have left
 /// anything in it, the fork begins with one more version, which clears that.
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,10 +35,9 @@ pub struct Args {
 }
 
 pub fn run(Args { name, new, when, same_tenant }: Args) -> anyhow::Result<()> {
-    let settings = Settings::from_env()?;
     // A client that has opened the parent before would ask twice if it is refused, and so be logged twice.
-    let admin = Admin::new(Client::new(settings.clone())?);
-    if same_tenant || settings.token.is_none() && settings.token_file.is_none() {
+    let admin = Admin::new(Client::new(Settings::from_env()?)?);
+    if same_tenant {
         admin.fork(name.as_str(), new.as_str(), when.at())?;
     } else {
         fork_without_remains(&admin, &name, &new, when.at())?;

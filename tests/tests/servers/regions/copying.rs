@@ -40,7 +40,7 @@ fn a_follower_has_the_same_history_whether_that_came_in_packs_from_memory_or_lat
     let copied = following.catch_up()["bytes_copied"].as_u64();
     assert_eq!(crate::admin(&source.url).activity("unfolded").unwrap().unfolded_commits, 1);
     live.run(ODD_COMMITS);
-    run(&source.url, "fork packed fork --version 4");
+    run(&source.url, "fork packed fork --version 4 --same-tenant");
     source.open("fork").run("DELETE FROM t WHERE a < 0");
     let line = following.catch_up();
     assert_eq!((line["databases"].as_u64(), line["bytes_copied"].as_u64()), (Some(5), copied));
