@@ -2,6 +2,7 @@
 //!
 //! `VACUUM` would do that too, but it sorts an index again that has a collation, and so needs the application's own code.
 
+pub mod dividers;
 mod modules;
 
 use std::fs::File;
@@ -69,7 +70,10 @@ pub fn scrub(path: &Path) -> anyhow::Result<()> {
 }
 
 /// The highest rowid in a part of a table.
-fn last_rowid(mut number: PageNo, load: impl Fn(PageNo) -> anyhow::Result<Vec<u8>>) -> anyhow::Result<i64> {
+fn last_rowid(
+    mut number: PageNo,
+    mut load: impl FnMut(PageNo) -> anyhow::Result<Vec<u8>>,
+) -> anyhow::Result<i64> {
     for _ in 0..MOST_LEVELS {
         let page = load(number)?;
         let node = Node::guess(number, &page);

@@ -127,6 +127,8 @@ impl History {
     }
 
     /// Has new layers go to a cell, moves the others there, and waits for that. A later owner goes on with it.
+    ///
+    /// Layers that are shared through forks are left to a retirement into that cell, which copies them once for all.
     pub async fn move_to_cell(&self, cell: usize) -> Result<(), Error> {
         let store = &*self.archive.packs.store;
         let no_cell =
@@ -139,6 +141,10 @@ impl History {
                 _ => format!("cell {cell} has too little room for the database"),
             })
         };
+        if space != Space::CLOSED && self.is_being_retired_into(cell).await? && self.shares_packs().await? {
+            self.use_cell(cell, false).await?;
+            return self.checkpoint().await;
+        }
         let bytes: u64 = self.outside(&self.manifest(), cell).map(|it| it.bytes).sum();
         if space.for_layers() < bytes + space::LEFT_BY_COMMITS + self.archive.unfolded(self.cell()) {
             return Err(no_room());
@@ -158,6 +164,20 @@ impl History {
         } else {
             Err(no_room())
         }
+    }
+
+    /// Whether some of its layers are in a cell that this one is to replace.
+    async fn is_being_retired_into(&self, cell: usize) -> Result<bool, Error> {
+        let store = &*self.archive.packs.store;
+        let others = BTreeSet::from_iter(self.outside(&self.manifest(), cell).map(|it| self.cell_of(it)));
+        for other in others {
+            if let Some(group) = store.group_in(other)
+                && store.successors(group).await?.iter().any(|it| store.cell_of_group(*it) == cell)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Ends a move to `cell` that is unfinished. New layers go to where the rest of the history is.

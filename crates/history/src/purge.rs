@@ -113,6 +113,27 @@ impl History {
         Ok(relatives)
     }
 
+    /// Whether it came from another region, where its forks may have been copied with packs of their own.
+    pub fn was_mirrored(&self) -> bool {
+        self.manifest().extras.mirror.is_some()
+    }
+
+    /// The homes of the copies that another database has of the packs of one with this name, as such a fork does.
+    pub async fn homes_of_copies(&self, other: DatabaseId, name: &str) -> Result<Vec<DatabaseId>, Error> {
+        let theirs = match Manifest::get(&*(self.archive.placement)(other), &Keys::of(other)).await {
+            Ok(Some(theirs)) => theirs,
+            // One that can't be opened is copied afresh.
+            Ok(None) | Err(Error::Damaged(_)) => return Ok(Vec::new()),
+            Err(error) => return Err(error),
+        };
+        let origin = theirs.extras.origins.iter().rfind(|it| it.name.as_ref().is_none_or(|it| it == name));
+        let copies = theirs
+            .layers
+            .iter()
+            .filter(|it| it.id.is_copy() && origin.is_some_and(|origin| it.first <= origin.last));
+        Ok(Vec::from_iter(BTreeSet::from_iter(copies.map(|it| it.id.home))))
+    }
+
     /// Whether a relative keeps packs that `homes` wrote, and that may have bytes which none of its kept versions has.
     pub async fn needs_purge_of(&self, relative: DatabaseId, homes: &[DatabaseId]) -> Result<bool, Error> {
         let read = async || Manifest::get(&*(self.archive.placement)(relative), &Keys::of(relative)).await;
@@ -145,6 +166,20 @@ impl History {
             }
             verdict => verdict,
         }
+    }
+
+    /// Whether it has forks that use its packs, or uses another database's.
+    pub(crate) async fn shares_packs(&self) -> Result<bool, Error> {
+        let manifest = self.manifest();
+        for home in BTreeSet::from_iter(manifest.all_layers().map(|it| it.id.home)) {
+            let keys = Keys::of(home);
+            if home != self.id && !manifest.extras.ancestors.contains(&home)
+                || self.store.scan(keys.fork_refs(), 2).await?.iter().any(|it| it.0 != keys.fork_ref(self.id))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn homes(&self) -> Vec<DatabaseId> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryFutureExt, stream};
-use pagefold_access::{Access, Grant};
+use pagefold_access::{Access, Grant, Scope};
 use pagefold_format::{Version, words};
 use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
@@ -21,6 +21,7 @@ use crate::counts::Mandate;
 use crate::groups::Group;
 use crate::inquiry::{self, entry};
 use crate::keys::Key;
+use crate::limits::Limits;
 use crate::node::Node;
 use crate::owner::{Owner, locate};
 use crate::ownership::{OwnershipState, label};
@@ -187,6 +188,13 @@ impl Node {
             _ => (None, None),
         };
         let action = action_of(&request, &requester.grant, owner.history());
+        let cleared =
+            matches!(request, Manage::Fork { .. }).then(|| cleared_parent(owner, &requester.grant)).flatten();
+        // The fork in between is about to go, so it takes no room and stands in for its parent.
+        let databases = requester.limits.databases.map(|most| most.saturating_add(cleared.is_some().into()));
+        let (name, limits) = (cleared.as_ref().unwrap_or(name), Limits { databases, ..requester.limits });
+        let requester =
+            &Requester { grant: requester.grant.clone(), tenant: requester.tenant.clone(), limits, counting };
         let work = owner.history().contain(Box::pin(self.carry_out(requester, owner, request, mandate)));
         let work = async { work.await.unwrap_or(Err(Refusal::Abandoned)) };
         let answer = match action {
@@ -417,6 +425,12 @@ impl Node {
         }
         admin::Answer::Status(Status { nodes, supervisor: self.supervisor.clone() }, servers)
     }
+}
+
+/// If this is a fork in which deleted rows are cleared, the database that it was made from.
+fn cleared_parent(owner: &Owner, grant: &Grant) -> Option<Name> {
+    let parent = owner.history().origins().last()?.name.as_ref().filter(|it| grant.databases.covers(it))?;
+    owner.ownership().listing.name.as_str().ends_with(Scope::CLEARING).then(|| parent.parse().ok())?
 }
 
 pub async fn let_brief_pins_lapse(owner: &Owner) {

@@ -1,5 +1,8 @@
 //! The requests about where a database's history is stored: `gc --purge`, `move --cell` and their part of `info`.
 
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Error, History};
@@ -13,6 +16,8 @@ use crate::owner::Owner;
 use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::refusal;
 use crate::sight::Sight;
+
+const MANIFESTS_AT_ONCE: usize = 32;
 
 impl Node {
     pub async fn answer_for_storage(
@@ -53,7 +58,7 @@ impl Node {
             copies = Some(Copies { homes: storage.homes, servers, ..Copies::default() });
         }
         if let (Request::Purge(time), Some(copies)) = (request, &mut copies) {
-            Box::pin(self.see_to_relatives(grant, history, time, copies)).await?;
+            Box::pin(self.see_to_relatives(grant, owner, time, copies)).await?;
         }
         Ok(Report {
             oldest_bytes: Some(storage.oldest.1).filter(|_| sight.first() <= storage.oldest.0),
@@ -69,12 +74,13 @@ impl Node {
     async fn see_to_relatives(
         &self,
         grant: &Grant,
-        history: &History,
+        owner: &Owner,
         time: Timestamp,
         copies: &mut Copies,
     ) -> Result<(), Refusal> {
+        let history = owner.history();
         let (own_homes, mut out_of_reach) = (self.homes_in_scope(grant, history, &copies.homes).await?, 0);
-        for id in history.relatives().await.map_err(refusal::of)? {
+        for (id, mut homes) in self.relatives_of(owner).await? {
             let Some(ownership) = OwnershipRecord::of(&self.groups, id).await? else {
                 copies.other_forks += 1;
                 continue;
@@ -91,11 +97,15 @@ impl Node {
             if ownership.state == OwnershipState::Dropping {
                 self.finish_drop(&ownership.listing).await?;
             }
-            let homes = if is_covered { &copies.homes } else { &own_homes };
-            if history.needs_purge_of(id, homes).await.map_err(refusal::of)? {
+            homes.extend(if is_covered { &copies.homes } else { &own_homes });
+            if history.needs_purge_of(id, &homes).await.map_err(refusal::of)? {
                 match is_named {
                     true => out_of_reach += 1,
-                    false => self.purge_dropped(ownership, is_covered.then_some(time)).await?,
+                    false => {
+                        self.purge_dropped(ownership, is_covered.then_some(time)).await?;
+                        homes.retain(|home| !copies.homes.contains(home));
+                        copies.homes.extend(homes);
+                    }
                 }
             }
         }
@@ -105,6 +115,26 @@ impl Node {
             )));
         }
         self.archive.forget_deleted_packs(Some(&copies.homes)).await.map_err(refusal::of)
+    }
+
+    /// Each with the homes of any copies that it has of this database's packs.
+    async fn relatives_of(&self, owner: &Owner) -> Result<BTreeMap<DatabaseId, Vec<DatabaseId>>, Refusal> {
+        let (history, own) = (owner.history(), &owner.ownership().listing);
+        let sharing = history.relatives().await.map_err(refusal::of)?;
+        let mut relatives = BTreeMap::from_iter(sharing.into_iter().map(|id| (id, Vec::new())));
+        let mut next = history.was_mirrored().then(DatabaseId::default);
+        while next.is_some() {
+            let databases;
+            (databases, next) = self.inventory(next).await?;
+            let others = Vec::from_iter(databases.iter().map(|(it, _)| it.id).filter(|id| *id != own.id));
+            for some in others.chunks(MANIFESTS_AT_ONCE) {
+                let homes =
+                    try_join_all(some.iter().map(|id| history.homes_of_copies(*id, own.name.as_str())));
+                let homes = homes.await.map_err(refusal::of)?;
+                relatives.extend(some.iter().copied().zip(homes).filter(|(_, homes)| !homes.is_empty()));
+            }
+        }
+        Ok(relatives)
     }
 
     /// What another scope wrote, such as a template, is for that one to erase. Of a home that is gone, only origins have the name.

@@ -8,6 +8,7 @@ use pagefold_recovery::region::may_be_follower;
 use super::follow::other_region;
 use crate::options::admin;
 use crate::output;
+use crate::scrub::dividers;
 
 const MOST_ROUNDS: u32 = 16;
 
@@ -51,7 +52,18 @@ pub fn run(
 
 /// Returns what is left, in words.
 fn purge(admin: &Admin, name: &Name, this_region_only: bool) -> anyhow::Result<Vec<String>> {
+    let zeroes = admin.storage(name.as_str())?.is_some_and(|it| it.zeroes);
+    // First, since it also checks the token, and may make the room for a commit.
     let (mut notes, follower) = purge_region(admin, name)?;
+    let clear = || {
+        dividers::clear(name).context("the packs are purged, but the keys of some deleted rows may be left")
+    };
+    if zeroes && let Some(time) = clear()? {
+        notes.push(format!(
+            "Some deleted rows' integer keys were still in its tables until {}. A purge erases them once that is older than the window.",
+            output::time(time)
+        ));
+    }
     if let Some(url) = follower.filter(|_| !this_region_only) {
         let theirs = purge_follower(admin, &url, name);
         let theirs = theirs.with_context(|| {
@@ -116,7 +128,23 @@ fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<(Vec<String>, Opti
          If they are gone for good, wipe their disks and add --forget-stopped-servers",
         copies.servers.join(", ")
     );
+    check_no_replaced_copy(admin, name)?;
     Ok((notes, follower))
+}
+
+/// `follow` keeps a copy that it replaces as a dropped database. That may have commits which its source has lost.
+fn check_no_replaced_copy(admin: &Admin, name: &Name) -> anyhow::Result<()> {
+    let live = admin.info(name.as_str())?.listing;
+    let dropped = admin.list_dropped()?.whole()?.into_iter().map(|it| it.listing);
+    let copies = dropped.filter(|it| it.name == *name && it.created == live.created && it.id != live.id);
+    let commands =
+        Vec::from_iter(copies.map(|it| format!("`pagefold drop {name} --forever --id {}`", it.id)));
+    ensure!(
+        commands.is_empty(),
+        "an earlier copy of {name} has been set aside with the rows that it had then; delete it in that cluster with {}",
+        commands.join(" and ")
+    );
+    Ok(())
 }
 
 /// The URL is the one that `follow` has, and may lead elsewhere from here.
