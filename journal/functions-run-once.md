@@ -59,6 +59,6 @@ scripts/far scripts/bench-orders django --on server --warmup 2 --seconds 4 --ids
 - `job_outside_run_writes_local_file`. None of our code runs there, and a `*` has no end of names. A folder that nobody may write would stop the program's other files, and not root.
 - `second_connection_costs_the_lock`. A cure needs the owner to hand the lock back after a commit. It was not tried.
 - `slow_handler_is_refused` and `transaction_waits_for_its_own_job`. A statement can't await, and a queue's job can't be told from another request. To let either join could lose its write.
-- `reading_command_waits_for_its_threads` and `backup_beside_own_writes_never_ends` were not tried.
+- `reading_command_waits_for_its_threads` was not tried.
 
 The first script of Knex's lost foreign keys no longer reaches its fault, since its two changes of tables no longer lose, with either release's package. With 5645dc8's programs they do lose, and it then fails with that release's package and passes with this one.

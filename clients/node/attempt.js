@@ -6,7 +6,7 @@ const { busy } = require("./errors");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
- * @typedef {{ db?: Database, refusal?: Error, wasCalled?: boolean, commits?: number, hasCommitted?: boolean, isOnStack?: boolean, outer?: Attempt, isRepeatable: boolean, hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
+ * @typedef {{ db?: Database, refusal?: Error, wasCalled?: boolean, commits?: number, hasCommitted?: boolean, isOnStack?: boolean, outer?: Attempt, isRepeatable: boolean, offersLock: boolean, hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
  */
 
 const NEEDS_LOCK = "the transaction must begin again under the lock";

@@ -6,10 +6,12 @@ const { nextEnd, transactions } = require("./driver");
 const { isBusy } = require("./errors");
 
 /** @typedef {import("better-sqlite3").Database} Database */
+/** @typedef {import("./attempt").Attempt} Attempt */
 
 // It doubles, so that one gets to the front of a long line in the end.
 const FIRST_WAIT_MS = 20;
 const PAUSE_FOR_EACH_WAIT = 10;
+const LONGEST_DEFERRAL_MS = 1000;
 
 /**
  * The functions of other requests that have the lock of another database.
@@ -17,6 +19,37 @@ const PAUSE_FOR_EACH_WAIT = 10;
  */
 const holdersBeside = (db) =>
   [...transactions()].filter(([other, { attempt }]) => other.name !== db.name && attempt?.hasLock && !isInside(attempt));
+
+/**
+ * The calls that wait for those without a lock to end.
+ * @type {Set<Attempt>}
+ */
+const waiting = new Set();
+
+/**
+ * A function without the lock may wait in any statement. So it never overlaps one that has another database's, if we can help it.
+ * This says whether a call has yet to wait for such a one.
+ * @param {Database} db
+ * @param {Attempt} attempt
+ * @param {number} since
+ */
+function isBesideLockless(db, attempt, since) {
+  const mustWait =
+    attempt.hasLock &&
+    performance.now() < Math.min(attempt.deadline, since + LONGEST_DEFERRAL_MS) &&
+    [...transactions()].some(([other, its]) => other.name !== db.name && its.attempt && !its.attempt.hasLock && !isInside(its.attempt));
+  waiting[mustWait ? "add" : "delete"](attempt);
+  return mustWait;
+}
+
+/**
+ * Has a call take the lock if it begins beside one that has another's, or waits to.
+ * @param {Database} db
+ * @param {Attempt} attempt
+ */
+function lockBesideHolders(db, attempt) {
+  if (!attempt.hasLock && (waiting.size > 0 || holdersBeside(db).length > 0)) Object.assign(attempt, { hasLock: true, offersLock: true });
+}
 
 /**
  * Calls `start` until it is not busy for having been cut short. After the deadline it gets the whole busy timeout.
@@ -52,4 +85,4 @@ async function besideHolders(db, deadline, start, canRepeat) {
   }
 }
 
-module.exports = { besideHolders, holdersBeside };
+module.exports = { besideHolders, holdersBeside, isBesideLockless, lockBesideHolders };

@@ -7,7 +7,7 @@ const { NEEDS_LOCK, attempts, isInside, noteWrite, offerLock } = require("./atte
 const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions } = require("./driver");
 const { busy, isBusy, partlySaved } = require("./errors");
 const { beginUnlessHindered, isHindered, pause } = require("./hindered");
-const { besideHolders } = require("./holders");
+const { besideHolders, isBesideLockless, lockBesideHolders } = require("./holders");
 const { waitOutsideSQLite } = require("./knex");
 
 /**
@@ -22,7 +22,7 @@ const CANNOT_AWAIT = "a transaction's function can't await on a connection that 
 const NESTED = "pagefold.transaction can't be inside another transaction on its connection; call the function itself there";
 
 /** @param {Attempt} attempt */
-const beginning = ({ hasLock, isRepeatable }) => (!isRepeatable ? "BEGIN IMMEDIATE TRANSACTION locked" : hasLock ? "BEGIN EXCLUSIVE" : BEGIN_CONCURRENT);
+const beginning = ({ hasLock, offersLock }) => (offersLock ? "BEGIN IMMEDIATE TRANSACTION locked" : hasLock ? "BEGIN EXCLUSIVE" : BEGIN_CONCURRENT);
 
 /**
  * Whether another request has the lock, or may have a turn, on another connection of the process. To wait for it in SQLite would stop it too.
@@ -81,7 +81,7 @@ async function repeat(run, timeout, isRepeatable) {
   let hasLock = !isRepeatable;
   for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, LONGEST_PAUSE_MS)) {
     /** @type {Attempt} */
-    const attempt = { outer: attempts.getStore(), isRepeatable, hasLock, needsLock: false, hasEffects: false, deadline };
+    const attempt = { outer: attempts.getStore(), isRepeatable, offersLock: !isRepeatable, hasLock, needsLock: false, hasEffects: false, deadline };
     try {
       return await attempts.run(attempt, run, attempt);
     } catch (error) {
@@ -123,7 +123,7 @@ function rollBack(db, attempt) {
 function call(db, work, attempt) {
   Object.assign(transactions().get(db) ?? {}, { attempt });
   Object.assign(attempt, { db, commits: commitsOf(db), wasCalled: true, isOnStack: true, hasEffects: !attempt.isRepeatable });
-  if (!attempt.isRepeatable) offerLock(db, true);
+  if (attempt.offersLock) offerLock(db, true);
   try {
     return work();
   } finally {
@@ -141,6 +141,7 @@ function call(db, work, attempt) {
 async function atOnce(db, work, attempt, briefly) {
   for (let wait; (wait = waitBefore(db, attempt)); ) await wait;
   if (db.inTransaction) throw busy("the connection is in another request's transaction");
+  lockBesideHolders(db, attempt);
   beginUnlessHindered(db, () => briefly(() => beginAlone(db, beginning(attempt))));
   try {
     enclosed.set(db, attempt);
@@ -177,7 +178,12 @@ async function inKnex(knex, work, attempt) {
   const container = (briefly) => async (/** @type {unknown} */ trx) => {
     // Knex can only send a plain BEGIN, which has done nothing yet.
     connection.exec("ROLLBACK");
-    for (let wait; (wait = waitBefore(connection, attempt)); ) await wait;
+    for (const since = performance.now(); ; ) {
+      lockBesideHolders(connection, attempt);
+      const wait = isBesideLockless(connection, attempt, since) ? nextEnd() : waitBefore(connection, attempt);
+      if (!wait) break;
+      await wait;
+    }
     beginUnlessHindered(connection, () => briefly(() => connection.exec(beginning(attempt))));
     const result = await call(connection, () => work(trx), attempt);
     while (!attempt.hasLock && mustWait(connection, attempt)) await nextEnd();

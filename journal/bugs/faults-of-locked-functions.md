@@ -22,3 +22,5 @@ So can a repeatable function, probably at its commit, as the two `mixed_` script
 
 **Undone.** Letting a function's greenlet write at once cured `function_waits_for_its_greenlet`. An independent test of that fix showed that it failed other writes
 (`greenlets_job_stalls_after_effects`, `unawaited_greenlet_fails_function`). So it is out, those two pass, and the stall is open.
+
+That stall and the `mixed_` scripts [were cured later](functions-stall-beside-their-own-process.md), and so was [TypeORM's overlap](typeorm-nests-unrelated-transactions.md).

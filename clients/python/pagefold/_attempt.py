@@ -51,7 +51,7 @@ class Attempt:
         #: It is on a bare connection, so no ORM refuses its older objects.
         self.is_bare = False
         self._whole = whole or _bound.Call(0)
-        self.is_repeatable = is_repeatable
+        self.is_repeatable, self._offers_lock = is_repeatable, not is_repeatable
         self.was_called = self.has_committed = self._is_calling = False
         self.helpers = _threads.Helpers()
         self._has_effects = self._is_over = False
@@ -64,13 +64,18 @@ class Attempt:
         self._whole.enter(db, self.is_repeatable)
         _locking.wait_for_greenlets(db, self._whole.deadline)
         _locking.make_way(db)
+        if not self.has_lock and _locking.has_greenlet_a_lock():
+            # Only the wait for a lock can be cut short, and not that of a commit.
+            self.has_lock = self._offers_lock = True
         _locking.note_holder(db, has_lock=self.has_lock)
+        if self.has_lock:
+            _locking.wait_for_lockless_greenlets(self._whole.deadline)
         if _locking.has_greenlet_a_lock() and time.monotonic() < self._whole.deadline:
             # Another process may be waiting for that one, and have this one.
             self._usual_wait_ms = int(_locking.ask(db, "PRAGMA busy_timeout") or 0)
             _locking.ask(db, f"PRAGMA busy_timeout = {min(self._whole.brief_wait_ms, self._usual_wait_ms)}")
             self._whole.brief_wait_ms *= 2
-        if not self.is_repeatable:
+        if self._offers_lock:
             return "BEGIN IMMEDIATE TRANSACTION locked"
         return "BEGIN EXCLUSIVE" if self.has_lock else "BEGIN IMMEDIATE TRANSACTION concurrent"
 
@@ -92,7 +97,8 @@ class Attempt:
         self._whole.note_progress()
         self.was_called = self._is_calling = True
         self._has_effects |= not self.is_repeatable
-        if self.db is not None and not self.is_repeatable:
+        if self.db is not None and self._offers_lock:
+            self.helpers.connection = self.db
             self.helpers.offer = int(_locking.ask(self.db, _OFFER) or 0)
             self.helpers.database = _locking.ask(self.db, "PRAGMA pagefold_database")
         try:
@@ -195,6 +201,7 @@ def note_effects() -> None:
         attempt.note_effect()
         if attempt.db is not None and attempt.helpers.offer:
             _locking.ask(attempt.db, f"{_OFFER} = off")
+            attempt.helpers.offer = 0
 
 
 def _lock(attempts: list[Attempt]) -> None:

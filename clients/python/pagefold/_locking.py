@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from typing import IO
 
 from ._load import lock_unnamed_transactions
-from ._threads import offered_databases
+from ._threads import joined
 
 COMMENTS = r"(?:\s|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/)*"
 BEGIN_BESIDE_OWN_LOCK = "BEGIN TRANSACTION concurrent"
@@ -44,6 +44,8 @@ _BODY_BYTES_IN_MEMORY = 2 << 20
 _WAIT_IN_LINE = 30.0
 # After so many the extension has given up the lock of a transaction that is named `yielding`, unless that has written.
 _YIELDED = 5.0
+# For so many a transaction stands back for a function that may be waiting for it in a way that we can't see.
+_LONGEST_DEFERRAL = 1.0
 
 _is_on = _is_implied = False
 _default_timeout = 5.0
@@ -224,7 +226,17 @@ def wait_for_greenlets(db: sqlite3.Connection, at_least_until: float = 0) -> Non
     def is_in_the_way(holder: _Holder) -> bool:
         return holder.thread == thread and holder.owner[1] != me and time.monotonic() < min(holder.until, deadline)
 
-    while _holders_beside(db, is_in_the_way):
+    while set(_holders_beside(db, is_in_the_way)) - {it.connection for it in joined() if it.offer and it.is_awaited}:
+        time.sleep(0.002)
+
+
+def wait_for_lockless_greenlets(at_most_until: float) -> None:
+    """One without a lock may wait inside SQLite in any statement, and would then stop this one while that has its own."""
+    thread, me = threading.get_native_id(), threading.get_ident()
+    deadline = 0 if joined() else min(time.monotonic() + _LONGEST_DEFERRAL, at_most_until)
+    while time.monotonic() < deadline and any(
+        not it.has_lock and it.thread == thread and it.owner[1] != me for it in _holders.copy().values()
+    ):
         time.sleep(0.002)
 
 
@@ -235,7 +247,13 @@ def has_greenlet_a_lock() -> bool:
 
 
 def _is_helping_holder(db: sqlite3.Connection) -> bool:
-    return bool(offered := offered_databases()) and ask(db, "PRAGMA pagefold_database") in offered
+    """Whether the function that has the lock needs this code's work. If it is not seen to wait, it gets a moment to end."""
+    deadline = time.monotonic() + _LONGEST_DEFERRAL
+    while holders := [it for it in joined() if it.database and it.database == ask(db, "PRAGMA pagefold_database")]:
+        if any(it.is_awaited for it in holders) or time.monotonic() > deadline:
+            return True
+        time.sleep(0.002)
+    return False
 
 
 def _own_holders(db: sqlite3.Connection) -> list[sqlite3.Connection]:

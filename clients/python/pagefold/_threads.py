@@ -24,6 +24,9 @@ class Helpers:
         #: By this number the attempt's lock gives way to their writes.
         self.offer = 0
         self.database: str | None = None
+        self.connection: object = None
+        #: The function waits for a thread, and so perhaps for one of these.
+        self.is_awaited = self.is_starting = False
 
     def have_saved_nothing(self) -> bool:
         deadline = time.monotonic() + _SETTLING
@@ -38,9 +41,9 @@ class Helpers:
 _joined: ContextVar[tuple[Helpers, ...]] = ContextVar("pagefold_helpers", default=())
 
 
-def offered_databases() -> list[str | None]:
-    """Those whose lock is held by a function that the running code works for."""
-    return [it.database for it in _joined.get() if it.offer and not it.is_over]
+def joined() -> list[Helpers]:
+    """Those of the functions under way that the running code works for."""
+    return [it for it in _joined.get() if not it.is_over]
 
 
 def note_saved() -> None:
@@ -50,7 +53,7 @@ def note_saved() -> None:
 
 @functools.cache
 def follow(under_way: Callable[[], list[Helpers]], count_commits: Callable[[], None]) -> None:
-    """Python has no hook for this, so it wraps two methods. They do nothing more outside a transaction's function."""
+    """Python has no hook for this, so it wraps four methods. They do nothing more outside a transaction's function."""
     plain_start, plain_submit = threading.Thread.start, ThreadPoolExecutor.submit
 
     def concerned() -> tuple[Helpers, ...]:
@@ -74,7 +77,28 @@ def follow(under_way: Callable[[], list[Helpers]], count_commits: Callable[[], N
             thread.run = MethodType(lambda _, run=thread.run: help_with(groups, run), thread)  # type: ignore[method-assign]
         for helpers in groups:
             helpers.are_working.append(thread.is_alive)
-        plain_start(thread)
+        own = under_way()
+        for helpers in own:
+            helpers.is_starting = True
+        try:
+            plain_start(thread)
+        finally:
+            for helpers in own:
+                helpers.is_starting = False
+
+    def noting(plain_wait: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(plain_wait)
+        def wait(*arguments: Any, **options: Any) -> Any:
+            own = under_way()
+            for helpers in own:
+                helpers.is_awaited = not helpers.is_starting
+            try:
+                return plain_wait(*arguments, **options)
+            finally:
+                for helpers in own:
+                    helpers.is_awaited = False
+
+        return wait
 
     def submit(pool: ThreadPoolExecutor, job: Callable[..., Any], /, *arguments: Any, **options: Any) -> Future[Any]:
         if not (groups := concerned()):
@@ -86,3 +110,5 @@ def follow(under_way: Callable[[], list[Helpers]], count_commits: Callable[[], N
         return future
 
     threading.Thread.start, ThreadPoolExecutor.submit = start, submit  # type: ignore[method-assign, assignment]
+    threading.Thread.join = noting(threading.Thread.join)  # type: ignore[method-assign]
+    threading.Condition.wait = noting(threading.Condition.wait)  # type: ignore[method-assign]
