@@ -39,14 +39,21 @@ fn key(tip: &Checkpoint) -> (String, Timestamp) {
     (tip.label.name.clone(), tip.label.created)
 }
 
+/// Whether the cluster has a tip only because an earlier run has brought a drop back. That run may have left the live twin out.
+fn came_back_dropped((source, tip): &Tip<'_>, all: &[Tip<'_>]) -> bool {
+    let date = |it: &Checkpoint| it.dropped().map(|dropped| dropped.at);
+    source.is_own
+        && date(tip).is_some()
+        && all.iter().any(|(other, it)| !other.is_own && date(it) == date(tip))
+}
+
 /// Given each first id's tips, adds those of a twin that was left behind to its successor's, so that they come back as one database.
 ///
 /// A twin that is dropped stays apart, as does one in the cluster's own pack store: a follower has both while it replaces a copy.
 pub fn join(databases: &mut BTreeMap<DatabaseId, Vec<Tip<'_>>>) {
     let successors = |is_own: bool| {
-        Successors::among(
-            databases.values().flatten().filter(|(source, _)| source.is_own == is_own).map(|it| it.1),
-        )
+        let tips = databases.values().flat_map(|tips| tips.iter().filter(|it| !came_back_dropped(it, tips)));
+        Successors::among(tips.filter(|(source, _)| source.is_own == is_own).map(|it| it.1))
     };
     let (own, others) = (successors(true), successors(false));
     let successor_of = |tips: &[Tip]| {

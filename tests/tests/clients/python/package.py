@@ -33,6 +33,20 @@ class Package(unittest.TestCase):
     def setUp(self):
         add(-count())
 
+    def test_a_loop_round_a_function_that_keeps_losing_is_not_cut_short(self):
+        loop, calls = db.execute("SELECT column1 FROM counter, (VALUES (1), (2), (3), (4))"), []
+
+        def lose():
+            calls.append(1)
+            if len(calls) < 9:
+                error = sqlite3.OperationalError("database is locked")
+                error.sqlite_errorcode = sqlite3.SQLITE_BUSY
+                raise error
+
+        first = loop.fetchone()
+        pagefold.transaction(db, lose, repeatable=True)
+        self.assertEqual((len(calls), first, *loop), (9, (1,), (2,), (3,), (4,)))
+
     def test_sqlalchemy_turns_foreign_keys_off_wherever_it_would_on_a_file(self):
         def migrate(url, before, send, **options):
             engine = sqlalchemy.create_engine(url, **options)
