@@ -62,7 +62,11 @@ impl Pair {
                  follower and then run `pagefold follow` with --replace-diverged"
                     .into(),
             )),
-            (at, _) => self.set_aside(copy, at.map(|at| (at, at))).await,
+            (Some(at), _) => self.set_aside(copy, Some((at, at))).await,
+            (None, _) => {
+                let now = self.follower.overview().await?.date;
+                self.set_aside(copy, Some((now, now))).await
+            }
         }
     }
 
@@ -215,6 +219,7 @@ impl Pair {
         self.follower.ask_server(&owner, Request::Vouch(vec![head])).await.map(drop)
     }
 
+    /// With no `dates` it is not dropped, but makes way for a newer copy.
     async fn set_aside(&self, copy: &Listing, dates: Option<(Timestamp, Timestamp)>) -> Result<(), Error> {
         match self.follower.ask_owner(copy, Step::SetAside(dates)).await {
             Err(error) if !is_gone(&error) => Err(error),
