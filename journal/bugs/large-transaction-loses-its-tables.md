@@ -13,6 +13,8 @@ that leaves in good order writes who has which trees into the manifest, and the 
 A claim over a new link ends what the connection has asked over the old one. So the heartbeat stays on a link that a new token has retired, for as long as the connection has a request there.
 That now goes for reservations too.
 
+At first any change of the schema was kept so too. Two existing tests showed that a small one which is left open must lapse as before.
+
 Two other ways were weighed. To have a move wait for such a transaction would not help a server that must stop. A grace period at the next owner would have stopped the writers of all tables.
 
 **Test.** `failover/pause_ends_table_lock`, `machines/move_ends_table_lock` and `failover/idle_table_lock_is_not_handed_on`.

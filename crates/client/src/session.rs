@@ -91,6 +91,9 @@ pub struct ClientSession {
     quickest_answer: Duration,
 }
 
+/// An owner that has let a writer wait for this long, and has answered probes meanwhile, was serving.
+const SIGN_OF_SERVICE: Duration = Duration::from_millis(100);
+
 impl ClientSession {
     pub fn new(process: Arc<Process>, remote: Remote) -> Self {
         let known = process.known_validation_modes.get(remote.database());
@@ -216,8 +219,15 @@ impl ClientSession {
         };
         let (mut deadline, mut wait_for_room) = (self.process.network.deadline(), WaitForRoom::default());
         let answer = loop {
-            let asked = Instant::now();
-            let may_retry = match self.try_once(request, is_concurrent, wait, &mut deadline) {
+            let (asked, skipped) = (Instant::now(), deadline.skipped());
+            let outcome = self.try_once(request, is_concurrent, wait, &mut deadline);
+            // It has stood in a sound owner's line, so any outage before that is over. The busy handler bounds such waits.
+            if deadline.skipped() > skipped + SIGN_OF_SERVICE
+                && matches!(outcome, Outcome::Again(Retry::Outage(_)))
+            {
+                deadline = self.process.network.deadline();
+            }
+            let may_retry = match outcome {
                 Outcome::Answered(answer) if is_for_reservation => match self.has_lapsed(&answer, asked) {
                     Ok(true) => deadline.retry("the lock lapsed before this process heard that it had it"),
                     result => break result.map(|_| answer),

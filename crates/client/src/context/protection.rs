@@ -132,10 +132,11 @@ impl TransactionContext<'_> {
         self.keep_through_pauses(file);
     }
 
-    /// Has the heartbeat keep what it has asked for. One that has yet to write may only be a reader that is left open.
+    /// Has the heartbeat keep what it has asked for. A small change of the schema costs less to repeat than to wait for.
     fn keep_through_pauses(&mut self, file: &FileState) {
-        let Turn { protection, is_large, .. } = &self.advice.turn;
-        if (protection.asked.is_some() || protection.is_whole && *is_large) && file.is_writing() {
+        let turn @ Turn { protection, .. } = &self.advice.turn;
+        let has_much_to_lose = turn.has_done_much() || protection.suspect.is_some();
+        if (protection.asked.is_some() || protection.is_whole) && has_much_to_lose && file.is_writing() {
             self.session.remote.keep_protection();
         }
     }

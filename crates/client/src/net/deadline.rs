@@ -18,6 +18,7 @@ pub const LONGEST_WORK: Duration = Duration::from_secs(6 * 3600);
 pub struct Deadline {
     began: Instant,
     spent: Duration,
+    skipped: Duration,
     left: Duration,
     checked: Instant,
     pause: Duration,
@@ -31,8 +32,8 @@ pub struct Deadline {
 
 impl Deadline {
     pub fn after(left: Duration) -> Self {
-        let ([spent, pause, work, withheld], now) = ([Duration::ZERO; 4], Instant::now());
-        Self { began: now, spent, left, checked: now, pause, work, withheld, cause: None }
+        let ([spent, skipped, pause, work, withheld], now) = ([Duration::ZERO; 5], Instant::now());
+        Self { began: now, spent, skipped, left, checked: now, pause, work, withheld, cause: None }
     }
 
     pub fn began(&self) -> Instant {
@@ -72,7 +73,13 @@ impl Deadline {
 
     /// Leaves out the time since the last check, which the caller chose to spend waiting for other writers.
     pub fn skip(&mut self) {
-        self.checked = Instant::now();
+        let now = Instant::now();
+        self.skipped += now - std::mem::replace(&mut self.checked, now);
+    }
+
+    /// How much time has been left out so.
+    pub fn skipped(&self) -> Duration {
+        self.skipped
     }
 
     pub fn passed(&mut self) -> bool {

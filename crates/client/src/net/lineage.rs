@@ -25,6 +25,8 @@ pub struct Lineage {
     state: Mutex<State>,
     /// See [`Lineage::kept_from`].
     kept_from: AtomicU64,
+    /// How often an owner has been unable to confirm what was seen.
+    doubts: AtomicU64,
     /// The version that an owner turned out to lack. Nothing more is done in this lineage then.
     lost: OnceLock<Version>,
 }
@@ -42,8 +44,9 @@ struct State {
 impl Lineage {
     pub fn new(database: DatabaseId) -> Arc<Self> {
         static COUNT: AtomicU64 = AtomicU64::new(0);
-        let (id, (state, kept_from, lost)) = (LineageId(COUNT.fetch_add(1, SeqCst)), Default::default());
-        Arc::new(Self { id, database, state, kept_from, lost })
+        let (id, (state, kept_from, doubts, lost)) =
+            (LineageId(COUNT.fetch_add(1, SeqCst)), Default::default());
+        Arc::new(Self { id, database, state, kept_from, doubts, lost })
     }
 
     /// Fails once the database has turned out to have another history. It takes no lock, which a fork could leave held.
@@ -61,10 +64,14 @@ impl Lineage {
         Version(self.kept_from.load(SeqCst))
     }
 
+    pub(super) fn doubts(&self) -> u64 {
+        self.doubts.load(SeqCst)
+    }
+
     /// Fails for a snapshot of such a history. An owner can check a commit against a version that it has collected, and
-    /// would take that for its own.
-    pub(super) fn check_snapshot(&self, snapshot: Version) -> Result<(), Error> {
-        if snapshot >= self.kept_from() {
+    /// would take that for its own. `located_amid` is what [`Lineage::doubts`] said as an old version was asked for.
+    pub(super) fn check_snapshot(&self, snapshot: Version, located_amid: Option<u64>) -> Result<(), Error> {
+        if snapshot >= self.kept_from() || located_amid == Some(self.doubts()) {
             return Ok(());
         }
         let why = format!("the database no longer has version {snapshot}, at which this transaction began");
@@ -81,7 +88,10 @@ impl Lineage {
     pub(super) fn settle(&self, link: &Arc<Link>, shown: &[Snapshot], comparison: Comparison) -> bool {
         match comparison {
             Comparison::Continues => {}
-            Comparison::Forgotten(version) => _ = self.kept_from.fetch_max(version.next().0, SeqCst),
+            Comparison::Forgotten(version) => {
+                self.doubts.fetch_add(1, SeqCst);
+                self.kept_from.fetch_max(version.next().0, SeqCst);
+            }
             Comparison::Diverged(version) => {
                 self.lost.get_or_init(|| version);
                 return false;

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use pagefold_format::DatabaseId;
+
 use super::SLICE;
 use super::pace::Pace;
 use crate::lock;
@@ -20,6 +22,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(10);
 /// Tries are at most this part of the outage's length apart, so that pausing adds little to it.
 const PAUSES_IN_AN_OUTAGE: u32 = 10;
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
+/// With fewer databases than this that do not serve, the trouble may well be their own, and not their group's.
+const WITNESSES: usize = 2;
 
 /// What is tried again. Each has its own pace, so that neither can crowd the other out.
 #[derive(Clone, Copy)]
@@ -44,6 +48,8 @@ struct State {
     /// The last failure.
     reason: Option<String>,
     paces: [Pace; 2],
+    /// In that of a group, the first few databases that have met it.
+    witnesses: Vec<DatabaseId>,
 }
 
 impl Outage {
@@ -87,6 +93,18 @@ impl Outage {
         self.is_on().then(|| self.stuck_at(Instant::now()))?
     }
 
+    /// The same for a group, unless too few other databases have met the outage. It notes that this one has.
+    pub fn stuck_for_others(&self, database: DatabaseId) -> Option<String> {
+        let mut guard = self.current(Instant::now());
+        let witnesses = &mut guard.as_mut()?.witnesses;
+        if witnesses.len() <= WITNESSES && !witnesses.contains(&database) {
+            witnesses.push(database);
+        }
+        let is_shared = witnesses.len() > WITNESSES;
+        drop(guard);
+        self.stuck().filter(|_| is_shared)
+    }
+
     /// Whether somebody is seeing it go on.
     pub fn has_fresh_sign(&self) -> bool {
         self.is_on() && lock(&self.state).as_ref().is_some_and(|it| it.last_sign.elapsed() < LONGEST_GAP)
@@ -114,8 +132,13 @@ impl Outage {
 
     fn note(&self, now: Instant, change: impl FnOnce(&mut State)) {
         let mut guard = self.current(now);
-        let new =
-            || State { lasted: Duration::ZERO, last_sign: now, reason: None, paces: Default::default() };
+        let new = || State {
+            lasted: Duration::ZERO,
+            last_sign: now,
+            reason: None,
+            paces: Default::default(),
+            witnesses: Vec::new(),
+        };
         let state = guard.get_or_insert_with(new);
         state.lasted += now.saturating_duration_since(state.last_sign).min(LONGEST_GAP);
         state.last_sign = state.last_sign.max(now);

@@ -53,6 +53,8 @@ pub struct Remote {
     handle: Handle,
     /// The version that the open transaction reads.
     snapshot: Option<Version>,
+    /// See [`Lineage::check_snapshot`].
+    located_amid: Option<u64>,
     reservation: Reservation,
     /// What to claim that by, and the link over which the owner last heard of it from this thread.
     claim: Option<(HeldLock, Weak<Link>)>,
@@ -80,6 +82,7 @@ impl Remote {
             route,
             handle,
             snapshot: None,
+            located_amid: None,
             reservation: Reservation::None,
             claim: None,
             has_met_outage: false,
@@ -278,12 +281,12 @@ impl Remote {
 
     /// What the transaction that is beginning is waiting for, if it is more than a failover or other writers.
     pub fn hindrance(&self) -> Option<Hindrance> {
+        let [own, group] = &self.route.outages;
         // Otherwise the outage may be over, or be that of another database in the group.
-        let is_borne_out = || self.has_met_outage || self.route.outages[0].has_fresh_sign();
-        let stuck = self
-            .route
-            .stuck()
-            .filter(|_| is_borne_out())
+        let is_borne_out = self.has_met_outage || own.has_fresh_sign();
+        let stuck = is_borne_out
+            .then(|| own.stuck().or(group.stuck_for_others(self.route.id)))
+            .flatten()
             .or_else(|| self.is_read_stuck.then(|| STUCK_READS.into()));
         stuck.map(Hindrance::Stuck).or(match self.place {
             Some((_, Some(Cause::Overload))) => Some(Hindrance::Overload { is_lasting: false }),
@@ -541,6 +544,46 @@ mod tests {
         }
         thread::sleep(Duration::from_millis(600));
         assert!(remote.hindrance().is_none(), "it may have ended meanwhile");
+    }
+
+    #[test]
+    fn a_failover_is_not_stuck_for_the_sake_of_one_other_database_in_its_group() {
+        let remote = line_to(&welcome());
+        let others = [2, 3].map(|id| {
+            let (network, owner) = (remote.network.clone(), Destination::Owner(String::new()));
+            let route = Route::new(&network, "blog".parse().unwrap(), DatabaseId(id), true, owner);
+            Remote::new(network, route.into(), Handle(0))
+        });
+        let is_stuck = |remote: &Remote| {
+            remote.route.outages.iter().for_each(|outage| outage.note_waiting());
+            remote.hindrance().is_some()
+        };
+        while !is_stuck(&others[0]) {
+            thread::sleep(SLICE);
+        }
+        assert!(!is_stuck(&remote));
+        assert!(is_stuck(&others[1]), "two others show that it is the group");
+    }
+
+    #[test]
+    fn an_old_version_can_be_opened_anew_after_an_owner_could_not_confirm_what_was_seen() {
+        let mut remote = line_to(&welcome());
+        let doubt = |remote: &Remote| {
+            let forgotten = pagefold_protocol::identity::Comparison::Forgotten(Version(5));
+            remote.lineage().settle(&link_of(remote), &[], forgotten)
+        };
+        let sends =
+            |remote: &mut Remote, request| remote.send(&request, &mut remote.network.deadline()).is_ok();
+        doubt(&remote);
+        let at = pagefold_protocol::At::Version(Version(3));
+        assert!(sends(
+            &mut remote,
+            transaction::Request::Begin { at, seen: None, writer_hints: None, lookups: Vec::new() }
+        ));
+        remote.pin_snapshot(Some(Version(3)));
+        assert!(sends(&mut remote, transaction::Request::Renew));
+        doubt(&remote);
+        assert!(!sends(&mut remote, transaction::Request::Renew), "it was open before that");
     }
 
     #[test]

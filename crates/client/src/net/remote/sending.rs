@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::identity::Comparison;
 use pagefold_protocol::stopwatch::Reading;
-use pagefold_protocol::{Answer, Request, frame, transaction};
+use pagefold_protocol::{Answer, At, Request, frame, transaction};
 
 use super::{Outcome, Remote};
 use crate::Error;
@@ -51,6 +51,11 @@ impl Remote {
         })?;
         if request.since() > link.version && request.oldest_server() > link.version {
             return Poll::Ready(Err(Error::refused(link.too_old(), &self.route.name)));
+        }
+        if self.snapshot.is_none()
+            && let Request::Transaction(.., transaction::Request::Begin { at, .. }) = request
+        {
+            self.located_amid = (*at != At::Latest).then(|| self.lineage().doubts());
         }
         if begins {
             self.began_amid_stuck_reads = self.route.read_outage.is_stuck();
@@ -142,7 +147,9 @@ impl Remote {
     fn link_for_snapshot(&mut self, deadline: &mut Deadline) -> Poll<Result<Arc<Link>, Error>> {
         let link = ready!(self.link_with_claim(deadline))?;
         Poll::Ready(
-            self.snapshot.map_or(Ok(()), |snapshot| self.lineage().check_snapshot(snapshot)).map(|()| link),
+            self.snapshot
+                .map_or(Ok(()), |snapshot| self.lineage().check_snapshot(snapshot, self.located_amid))
+                .map(|()| link),
         )
     }
 
