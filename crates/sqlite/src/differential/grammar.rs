@@ -105,6 +105,22 @@ pub const STATEMENTS: &[&str] = &[
     "DELETE FROM {T} WHERE {K} RETURNING {C}",
 ];
 
+#[rustfmt::skip]
+const EXPRESSIONS: &[&str] = &[
+    "?", "#", "#", "#", "#", "#", "#", "#", "#", "#", "#", "#", "#", "#", "#", "#", "-#", "-#", "-#", "-#", "0", "-1", "63", "64", "NULL",
+    "9223372036854775807", "(-9223372036854775807 - 1)",
+    "({X} / {X})", "({X} % {X})", "({X} & {X})", "({X} | {X})", "({X} << {X})", "({X} >> {X})", "(~ {X})",
+    "({X} AND {X})", "({X} OR {X})", "({X} IS TRUE)", "({X} IS NOT FALSE)",
+];
+
+/// Each reads another row if the dry run gets its key wrong.
+pub const COMPUTED_KEYS: &[&str] = &[
+    "SELECT * FROM {T} WHERE id = {X}",
+    "SELECT * FROM {T} WHERE id = coalesce({X} & 15, 3)",
+    "INSERT {R} INTO {T}(id, a, b) VALUES ({X}, {X}, {X})",
+    "DELETE FROM {T} WHERE id = {X} % 16",
+];
+
 /// Tables in which an update can be a merge.
 const MERGED_TABLES: &[&str] =
     &["tallied", "tallied", "tallied", "strictly", "strictly", "keyed", "child", "fired"];
@@ -168,6 +184,7 @@ fn expand(rules: &[&str], rng: &mut Rng) -> String {
             "S" => &["UNION", "UNION ALL", "EXCEPT", "INTERSECT"],
             "T" => TABLES,
             "V" => VALUES,
+            "X" => EXPRESSIONS,
             "W" => CONDITIONS,
             _ => panic!("there is no rule {letter}"),
         };

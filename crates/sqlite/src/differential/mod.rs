@@ -20,7 +20,7 @@ use pagefold_format::tree::{self, Action, BTree, Pages, Projection};
 use rusqlite::functions::FunctionFlags;
 
 use self::database::{Database, Image};
-use self::grammar::{INSERTS, MERGES, SMALL_WRITES, STATEMENTS, Sql, WRITES_BESIDE_MERGES};
+use self::grammar::{COMPUTED_KEYS, INSERTS, MERGES, SMALL_WRITES, STATEMENTS, Sql, WRITES_BESIDE_MERGES};
 
 const TRIALS_FOR_EACH_SEED: usize = 100;
 const WRITES_IN_BETWEEN: usize = 60;
@@ -124,6 +124,11 @@ fn no_change_outside_the_foretold_columns_changes_what_a_statement_does_and_its_
         db
     };
     run_trials(filled, &[STATEMENTS, &MERGES.repeat(10)].concat());
+}
+
+#[test]
+fn a_key_that_is_computed_with_any_operator_is_the_one_that_sqlite_uses() {
+    run_trials(filled, COMPUTED_KEYS);
 }
 
 fn run_trials(filled: impl Fn(&mut Rng) -> Database, statements: &[&str]) {
