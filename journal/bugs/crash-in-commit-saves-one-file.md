@@ -17,4 +17,5 @@ Nor can it be made to refuse, since its look for the super-journal never fails.
 
 **Test.** `client/crash_in_commit_saves_one_file` and `outcomes/local_files_follow_the_cluster`. Each fails without the fix. The second also passed on SQLite 3.55, and on 3.44 with `SQLITE_DEBUG`.
 
-**Cost.** One more sync for such a commit. After such a crash the local file can't be used until the cluster answers. If it never will, as when the snapshot has left the history, the error says how to decide by hand.
+**Cost.** One more sync for such a commit. After such a crash the local file can't be used until the cluster answers. If it never will, as when the snapshot has left the history, the error says how to decide by hand (`outcomes/local_file_outlives_its_voucher`).
+A program that names its cluster only in a URI, and uses the local file first, is refused until it is given `PAGEFOLD_URL` (`outcomes/program_with_url_never_starts_again`). An independent test found both. Either was a silent loss before.

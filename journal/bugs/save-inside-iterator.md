@@ -12,6 +12,9 @@ To take the lock before every write would put most requests in one line, and is 
 **Fix.** Django's backend puts the rest of an open query's rows aside before a write. A connection from `pagefold.connect` does so only once a write has been refused the lock, and then sends that write again.
 It stops at 256 MiB, since a query may have no end. A loop that meets no other writer costs nothing more.
 
+An independent test found that the first form also took rows from a cursor that another thread was stepping, which cut answers short and crashed (`outcomes/write_takes_rows_of_another_thread`). A connection that threads may share now puts no query aside.
+It also showed that a loop which commits each row, or uses `executemany`, is not helped (`outcomes/package_loop_is_left_half_done`). There the commit loses, and can't be repeated. There was no time to put rows aside beforehand.
+
 **Still open** on other connections (`loops/bare_loop_is_left_half_done`), and in plain mode or on an attached database, where the write takes no lock. The extension can't put rows aside by itself. To step a statement overwrites
 the text that `sqlite3_column_text` has handed out: in a trial, a pointer to the first row's value showed the second's. A loop in C binds that very pointer to its write, and would save the wrong value.
 To move the cursor to the newer version would show one query two versions, and this script's loop would never end.

@@ -115,7 +115,7 @@ class _Cursor(SpoolingCursor):
         if self.description and not db.in_transaction and _RETURNING.search(sql) and _locking.is_write(sql):
             # SQLite gives the rows first, and would not commit until the last had been fetched.
             self._rest = deque(filter(None, [self._take(None)]))
-        elif self.description:
+        elif self.description and isinstance(db, Connection) and db.has_one_thread:
             others.add(self)
         return self
 
@@ -140,6 +140,8 @@ class Connection(sqlite3.Connection):
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
+        # Another thread may be in the middle of its cursor, or of its transaction.
+        self.has_one_thread = bool(options.get("check_same_thread", True))
         self.open_cursors: WeakSet[SpoolingCursor] = WeakSet()
 
     def cursor(self, factory: Any = _Cursor) -> Any:

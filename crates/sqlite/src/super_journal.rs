@@ -88,7 +88,8 @@ pub fn is_committed(name: &CStr) -> Result<bool, Failure> {
         let path = path(name).display();
         let message = format!(
             "a local file can't be used until it is known whether Pagefold has saved the transaction that last wrote it \
-             ({why}); if the cluster will never tell, look for that transaction's rows, and then delete {path} to keep the \
+             ({why}); set PAGEFOLD_URL and the token, or open that database first; \
+             if the cluster will never tell, look for that transaction's rows, and then delete {path} to keep the \
              file's part, or overwrite it with a word to undo that"
         );
         Failure::new(ffi::IOERR_ACCESS, message)

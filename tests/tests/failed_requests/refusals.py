@@ -1115,7 +1115,7 @@ def a_commit_that_fails_after_a_local_file_was_written_saves_neither():
             code = failure_of(db, commit)
             cases.proxy.disarm()
             assert code and (code & 0xFF != SQLITE_BUSY or db.in_transaction), (begin, fault, kind, code)
-            assert fault is Fault.REFUSAL or code & 0xFF == (SQLITE_BUSY if kind is Kind.PLAIN else SQLITE_INTERRUPT), (begin, kind, code)
+            assert fault is Fault.REFUSAL or code & 0xFF == SQLITE_BUSY, (begin, kind, code)
             assert failure_of(db, commit) and saved_in_both(name) == (1, 1), (begin, fault, kind)
             db.rollback()
             failure_of(db, HALVES)
