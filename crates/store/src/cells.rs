@@ -151,6 +151,16 @@ impl Cells {
         Ok(())
     }
 
+    /// A copy can arrive after a retirement has been cancelled. The cell must not depend on that successor any more.
+    async fn delete_late_copies(&self, cell: usize, name: &str) -> Result<(), PackError> {
+        let own = &self.cells[cell];
+        for group in own.closure.former_successors(own.store()?).await? {
+            let other = &self.cells[self.cell_of_group(group)];
+            other.closure.unless_silent(async { other.store()?.delete(name).await }).await;
+        }
+        Ok(())
+    }
+
     /// Puts an object that belongs to no cell.
     async fn put_anywhere(&self, name: &str, content: Bytes) -> Result<(), PackError> {
         let own = &self.cells[self.own];
@@ -264,7 +274,8 @@ impl PackStore for Cells {
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
         if let Some(cell) = self.cell_of(folder_of(name)) {
-            return self.change(cell, |store| store.delete(name)).await;
+            self.change(cell, |store| store.delete(name)).await?;
+            return self.delete_late_copies(cell, name).await;
         }
         // A server mostly deletes what it has put itself, and that must not cost a call to every cell.
         let own = self.cells[self.own].store()?;

@@ -1,5 +1,6 @@
 //! How full a bucket is. S3 has no call for that, so whoever runs the store may keep it in an object.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,10 +15,12 @@ const OBJECT: &str = "space";
 /// A cell that has this object is being retired, and counts as having no room. It has the number of a commit group in
 /// the cell's successor, in decimal.
 pub const CLOSED: &str = "closed";
+/// The same numbers, one to a line, of each successor that a cell has ever had. A cancelled retirement leaves it.
+const SUCCESSORS: &str = "successors";
 /// The folder of the objects by which a cluster knows its pack store. Each is looked for only in its own cell.
 pub const MARKS: &str = "marks";
 /// The objects that speak of their own bucket, and so are never copied to another.
-pub const ABOUT_THE_BUCKET: [&str; 2] = [OBJECT, CLOSED];
+pub const ABOUT_THE_BUCKET: [&str; 3] = [OBJECT, CLOSED, SUCCESSORS];
 /// How old a server's knowledge of both can be.
 pub const ASK_EVERY: Duration = Duration::from_secs(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -77,6 +80,7 @@ pub(crate) struct Closure {
     /// The last answer, and until when it counts.
     known: Mutex<(Option<u16>, Option<Instant>)>,
     silent_until: Mutex<Option<Instant>>,
+    former: Mutex<(Vec<u16>, Option<Instant>)>,
 }
 
 impl Closure {
@@ -102,12 +106,40 @@ impl Closure {
 
     /// The same for whoever must not wait long for a cell that is down, nor often.
     pub async fn ask(&self, store: &dyn PackStore) {
+        self.unless_silent(self.successor(store)).await
+    }
+
+    /// A commit group in each cell that may have copies of this one's objects.
+    pub async fn former_successors(&self, store: &dyn PackStore) -> Result<Vec<u16>, PackError> {
+        let (now, (known, until)) = (Instant::now(), self.former.lock().clone());
+        if Some(now) < until {
+            return Ok(known);
+        }
+        let groups = read_successors(store).await?;
+        *self.former.lock() = (groups.clone(), Some(now + ASK_EVERY));
+        Ok(groups)
+    }
+
+    /// Makes a call to this cell that can be done without.
+    pub async fn unless_silent<T>(&self, call: impl Future<Output = Result<T, PackError>>) {
         let now = Instant::now();
-        if *self.silent_until.lock() <= Some(now)
-            && !matches!(timeout(ANSWER_WITHIN, self.successor(store)).await, Ok(Ok(_)))
+        if *self.silent_until.lock() <= Some(now) && !matches!(timeout(ANSWER_WITHIN, call).await, Ok(Ok(_)))
         {
             *self.silent_until.lock() = Some(now + ASK_EVERY);
         }
+    }
+}
+
+/// Has all later deletes in a cell go to the cell of this commit group too. Callers must take turns.
+pub async fn note_successor(store: &dyn PackStore, group: u16) -> Result<(), PackError> {
+    let groups = BTreeSet::from_iter(read_successors(store).await?.into_iter().chain([group]));
+    store.put(SUCCESSORS, String::from_iter(groups.iter().map(|it| format!("{it}\n"))).into()).await
+}
+
+async fn read_successors(store: &dyn PackStore) -> Result<Vec<u16>, PackError> {
+    match store.get(SUCCESSORS).await {
+        Err(PackError::Missing(_)) => Ok(Vec::new()),
+        text => Ok(String::from_utf8_lossy(&text?).lines().flat_map(str::parse).collect()),
     }
 }
 

@@ -15,7 +15,7 @@ use pagefold_access::{Access, Grant};
 use pagefold_history::Folder;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::storage::Retirement;
-use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED};
+use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED, note_successor};
 use pagefold_store::space::LEFT_BY_COMMITS;
 use pagefold_store::{PackError, PackStore};
 
@@ -75,6 +75,7 @@ async fn carry_out(
             check_other_retirements(store, cell.into(), into.into()).await?;
             delete_copies(store, store_of(cell)?, is_of(cell), Some(into.into())).await.map_err(later)?;
             let group = store.group_in(into.into()).expect("every cell has a group");
+            note_successor(store_of(cell)?, group).await.map_err(later)?;
             store_of(cell)?.put(CLOSED, group.to_string().into()).await.map_err(later)?;
             tokio::time::sleep(ASK_EVERY).await;
             Ok(())
