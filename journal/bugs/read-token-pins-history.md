@@ -16,3 +16,6 @@ ended an auditor's snapshot, and the writer was still refused. 2ab280aa spared t
 **Test.** `a_reader_past_the_window_does_not_fill_the_history`, and `a_history_that_is_over_its_limit_ends_no_readers_snapshot`.
 
 **Cost.** A tenant's readers can keep up to 256 versions of a database beside its limit.
+
+**What is left.** Beyond 256, a version keeps all later ones too (`tenants/many_snapshots_fill_history`). There has been no time for a fix. The manifest lists each, so a higher number only moves the limit.
+Nor has there been time for one tenant slowing the others on its server.
