@@ -97,3 +97,4 @@ same address, with 23cab19 on either side and through an upgrade. By reading: an
   is refused by it for good: before, it was let in once the copy drew level, and wrote a page of the lost history into the new one.
   What is left is `backups/old_extension_mixes_histories`. That extension ignores any change up to the version that it has, so a cache that is level at the first meeting can't be emptied. An empty commit at each meeting would do it,
   but readers would then add versions, and SQLite would still keep a schema with the same cookie. To refuse all that come with a cache would stop every application at a rolling upgrade.
+  We also weighed refusing version 4 outright. 5645dc8's manual lets applications keep it, and has them restart after a store is put back. Whoever follows that never meets the bug, and would only lose by the refusal.

@@ -9,5 +9,8 @@
 | So were the backup's other names after `recover --only`. | They were left out before names were kept. | A cluster that has no database keeps them too. | `recovery_of_one_frees_other_names` |
 | A deleted database was recovered as live. | `follow` first copied tombstones after a minute. | It does so as it starts. | `forced_promotion_revives_erased_database` |
 | An idle database was recovered only up to the old region's last backup. | Only checkpoints of the same id could extend that time. | So can a twin's with the same head. | `recovery_forgets_idle_time_in_new_region` |
+| A repeated `recover` failed for such a database. | It had come back with its twin's first id. | A successor that has all of it counts as present. | `repeated_recovery_fails_after_promotion` |
+
+`promotion_splits_history_in_backup` is open for lack of time. Its cure is to send a follower the heads that its source has lent, which changes the form of a batch.
 
 **Cost.** In an upgrade, only `--forget-follower` lifts a fence. Whoever takes one database into a new cluster for good must `drop --forever` the backup's other names there, or its `backup` fails.

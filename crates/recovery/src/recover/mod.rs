@@ -634,6 +634,14 @@ impl Recovery<'_> {
                 return Ok(None);
             }
             let id = self.reserve(&rescue).await?;
+            // An earlier run has brought it back from a twin's checkpoint, and so with another first id.
+            if let Some((_, State::Live | State::Dropped { .. })) = self.inventory.get(&id)
+                && let Some(ours) = self.own.survey.newest_of(id)
+                && ours.includes(self.cluster, &rescue.latest).await?
+            {
+                self.report.borrow_mut().present += 1;
+                return Ok(None);
+            }
             if !choice.source.is_own {
                 return Ok(Some((rescue, choice, id)));
             }

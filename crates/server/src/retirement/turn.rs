@@ -21,6 +21,8 @@ const RENEW_EVERY: Duration = Duration::from_millis(500);
 const LASTS: Duration = Duration::from_secs(10);
 /// After a step was broken off, its last changes get this long to arrive, and to be known to every server.
 const TO_SETTLE: Duration = ASK_EVERY.saturating_add(Duration::from_secs(2));
+/// A waiting step that has not seen the turn for this long may have missed a later one, which it must not undo. Closing a cell takes longer.
+const LONGEST_BLINK: Duration = ASK_EVERY.saturating_sub(Duration::from_secs(2));
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Lease {
@@ -55,9 +57,7 @@ impl Turn {
         let taken = self.take(step).await?;
         // In this order, a server that wakes from a pause does no more of the work.
         match select(pin!(self.keep(taken)), pin!(work)).await {
-            Either::Left(_) => Err(Refusal::Unavailable(
-                "the server was held up, or cut off from the first etcd group; run this again".into(),
-            )),
+            Either::Left(_) => Err(held_up()),
             Either::Right((outcome, _)) => {
                 _ = give_back(&self.first, self.holder).await;
                 outcome
@@ -75,14 +75,18 @@ impl Turn {
             step;
         let own = Lease { holder: self.holder, renewals: 0, cell, is_cancelled: false };
         let (key, mut last, mut since) = (key(&self.first), None, Instant::now());
+        let unless_blind =
+            |since: Instant| (since.elapsed() < LONGEST_BLINK).then_some(()).ok_or_else(held_up);
+        let mut looked = Instant::now();
         loop {
-            let (found, now) = (key.get().await?, Instant::now());
+            let (asked, found, now) = (Instant::now(), key.get().await?, Instant::now());
+            unless_blind(std::mem::replace(&mut looked, asked))?;
             if found != last {
                 (last, since) = (found, now);
             }
             if found.is_none() || now > since + LASTS + TO_SETTLE {
                 if key.swap(found.as_ref(), Some(&own)).await? {
-                    return Ok(now);
+                    return unless_blind(asked).map(|()| now);
                 }
             } else if let (Retirement::Reopen(_), Some(other)) = (step, found)
                 && other.cell == cell
@@ -117,6 +121,12 @@ impl Turn {
         }
         Ok(false)
     }
+}
+
+fn held_up() -> Refusal {
+    Refusal::Unavailable(
+        "the server was held up, or cut off from the first etcd group; run this again".into(),
+    )
 }
 
 async fn give_back(first: &Group, holder: u64) -> Result<(), Refusal> {

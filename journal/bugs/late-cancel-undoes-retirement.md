@@ -1,0 +1,13 @@
+# A cancel that was given up undid a later retirement
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `retire-cell --cancel` waited for its turn in a server that was then paused. A later retirement succeeded through another. The first woke and deleted its copies, and a dropped database was lost with the old cell.
+
+**Cause.** Only a step that had the turn noticed a pause.
+
+**Fix.** So does one that waits for it. It fails if it has not seen the turn for 8 s, and no cell is closed in under 10 s.
+
+**Test.** `operator/late_cancel_undoes_later_retirement`.
+
+**What is left.** A request that a server first reads after its pause is taken for new. A count that the command sends would cover that, and was not built for lack of time. One attempt to show it, by pausing the server first, lost nothing.
