@@ -120,3 +120,11 @@ allowed more than the rule needs. It now excuses no time before a commit that wa
 Two rounds of 150 s with only clock faults (seeds 4702 and 4703) kept every promise under that narrower checker. The second ended as `UNTESTED`, since it made no move between faults.
 
 That reader also found a cost. Times that the date skips within one boot, while no server runs, were answered rightly and are now refused. That is a known issue.
+
+That refusal has to stay. `skipped_times_are_refused` gives the very readings of a date that was behind and is put right, and there the answer that it asks for shows a commit half an hour before that was made.
+
+## Tried: doubting a whole boot after a step forward
+
+A lone server's unexplained step forward was made to put all of that boot's commits in doubt. `date_behind_from_boot_shows_later_commit` then passed, and so did the 34 tests of `promises/time.rs`.
+It was taken out again. Each pause of a virtual machine for over a few seconds is such a step, and would cost `at=` for all of the uptime before it, for good. The fault check also counts a refused time from before a step as a broken promise.
+Limiting it to a machine's first minutes of uptime would cover the usual late NTP. That was not tried, since the script has no way to set the uptime.

@@ -60,7 +60,9 @@ const OLDEST_WORD: Duration = Duration::from_secs(30);
 const TOLERANCE: Duration = Duration::from_secs(2);
 /// Reports that are held up make a right clock look ahead. So one that has not stepped must seem wrong for this long.
 const TO_CONVICT: Duration = Duration::from_secs(10);
-/// One that is further off than this need not.
+/// One that has stepped waits only until the others would have reported the same step.
+const TO_CONVICT_STEP: Duration = Duration::from_secs(6);
+/// One that is further off than this is overruled at once.
 const MOST_DISAGREEMENT: Duration = Duration::from_secs(60);
 /// The start of 2026. An earlier date is that of a clock which has been reset, as by a flat battery.
 const EARLIEST_DATE: Timestamp = Timestamp(1_767_225_600_000_000);
@@ -139,7 +141,7 @@ struct Evidence {
     overruled: Option<Count>,
     /// This machine's clock, when two others' reports last bore it out. Those may have been dead servers' last.
     borne_out: Option<Count>,
-    /// The steady time since which the wall clock has seemed a little wrong, and is not yet overruled.
+    /// While the wall clock seems a little wrong: the steady time from which it is overruled for that.
     suspected: Option<Duration>,
 }
 
@@ -178,7 +180,10 @@ impl TrustedClock {
         let is_majority = others.len() > 1;
         others.extend(is_majority.then_some(wall));
         others.sort_unstable();
-        let Some(&middle) = others.get(others.len() / 2) else { return };
+        let Some(&upper) = others.get(others.len() / 2) else { return };
+        // Half of the clocks are no majority.
+        let middle = wall.clamp(others[(others.len() - 1) / 2], upper);
+        let has_stepped = self.majority().is_some_and(|time| differ(time, wall));
         let is_overruled = differ(date, wall) && !are_far_apart(date, middle);
         // One look may miss a machine.
         if !is_majority && (is_overruled || self.recent(|it| it.majority).is_some()) {
@@ -186,11 +191,11 @@ impl TrustedClock {
         }
         let allows = |time, slack| middle <= after(time, slack) && time <= after(middle, age + slack);
         // Word that is ahead of the wall clock, old as it is, shows that to be behind by even more.
-        let possible = if middle > after(wall, SKEW) { after(middle, OLDEST_WORD) } else { middle };
+        let possible = if upper > after(wall, SKEW) { after(upper, OLDEST_WORD) } else { upper };
         let mut evidence = self.evidence.lock();
         evidence.possible = Some(Count { time: possible, at });
         let suspected = evidence.suspected.take().filter(|_| is_majority && differ(middle, wall));
-        let is_proven = age <= SKEW && suspected.is_some_and(|since| at >= since + TO_CONVICT);
+        let is_proven = age <= SKEW && suspected.is_some_and(|until| at >= until);
         let time = if is_overruled && allows(date, SKEW) {
             // Word is always a little old, so a count that it allows for is nearer the truth.
             date.max(middle)
@@ -200,7 +205,8 @@ impl TrustedClock {
         } else if is_overruled || is_proven || are_far_apart(middle, wall) {
             middle
         } else {
-            evidence.suspected = suspected.or(is_majority.then_some(at));
+            evidence.suspected = suspected
+                .or(is_majority.then_some(at + if has_stepped { TO_CONVICT_STEP } else { TO_CONVICT }));
             wall
         };
         evidence.overruled = (is_majority && differ(time, wall)).then_some(Count { time: wall, at });
@@ -256,10 +262,11 @@ impl TrustedClock {
     /// The wall clock, unless most machines agree that it is off.
     pub fn date(&self) -> Timestamp {
         let wall = self.clock.wall();
-        let agreed = self
-            .majority()
-            .or_else(|| self.recent(|it| it.borne_out).filter(|time| are_far_apart(*time, wall)));
-        agreed.filter(|time| differ(*time, wall)).unwrap_or(wall)
+        let agreed = self.majority().or_else(|| self.recent(|it| it.borne_out));
+        let is_convicted = || self.evidence.lock().overruled.is_some();
+        agreed
+            .filter(|time| are_far_apart(*time, wall) || differ(*time, wall) && is_convicted())
+            .unwrap_or(wall)
     }
 
     /// The date, unless it cannot be true.
