@@ -9,6 +9,9 @@
 **Fix.** `follow` sends each server a sign of life five times a second, on connections of its own, and the lease ends with the connection. So a `follow` that is stopped or killed, or whose follower is down, stops nothing.
 Ten seconds of silence on an open connection count as having been down, and a forced promotion already waits eleven. A server that alone misses `follow` goes on by its peers' pulse.
 
+An independent tester broke the first form twice. A server that had never heard `follow` raised the pulse for all, so a group now notes that `follow` is expected (`regions/new_server_keeps_cut_off_source_going`).
+And the signs of life stopped when nobody read the command's output, so they have a thread of their own (`regions/unread_output_of_follow_stops_source`).
+
 **Test.** `regions/cut_off_source_acknowledges_after_promotion`, and `a_source_stops_for_a_follow_that_falls_silent_and_not_for_one_that_ends_or_loses_its_follower`.
 
 **Cost.** Availability. If the link between the regions is down for 10 s, or `follow` is frozen or loses power, the source takes no writes until a `follow` reaches it or an operator gives the word.

@@ -138,6 +138,8 @@ pub async fn follow(
         .await?;
     // Before the follower is said to have caught up. If this fails, the chores do it or say why not.
     _ = timeout(TO_COPY_ABSENCES, pair.copy_absences(source.identity)).await;
+    let touch = keep_in_touch(apart.clone())
+        .map_err(|error| Error::Refused(format!("cannot start a thread: {error}")))?;
     let (entries, listeners, watched, unsent, counted, outage) = Default::default();
     let (due_turns, blind_turns) = (Semaphore::new(DUE_TURNS), Semaphore::new(BLIND_TURNS));
     let identity = follower.identity;
@@ -160,10 +162,11 @@ pub async fn follow(
             _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(), this.keep_doing_chores(source.identity)) } => {
                 unreachable!("these never end")
             }
-            () = keep_in_touch(&apart) => unreachable!("it never ends"),
         }
     };
     if LocalSet::new().run_until(work).await? == Promotion::Partial {
+        // Its connections stay open, so the source takes this for silence.
+        drop(touch);
         this.pair.fence_when_it_answers(&follower).await;
     }
     Ok(())

@@ -1,24 +1,43 @@
 //! Showing each server of a source that `follow` still reaches it.
 //!
-//! A source takes no writes once this has fallen silent without closing its connections. So it needs connections of its own, and
-//! waits for nothing else: neither a slow link nor a follower that is down may hold it up.
+//! A source takes no writes once this has fallen silent without closing its connections. So it has a thread and connections
+//! of its own, which no slow link, no follower that is down and no unread output can hold up.
 
 use std::collections::HashMap;
 use std::time::Duration;
+use std::{io, thread};
 
 use pagefold_protocol::region::Request;
-use tokio::task::{JoinHandle, spawn_local};
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 
 const EVERY: Duration = Duration::from_millis(200);
+/// Each takes a thread while it is asked.
+const MOST_SERVERS: usize = 4096;
 const LIST_EVERY: Duration = Duration::from_secs(10);
 /// A server that has failed for so long is left until it is listed again.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 
-/// Goes on until it is cancelled.
-pub async fn keep_in_touch(source: &Cluster) {
+/// Goes on until the result is dropped.
+pub fn keep_in_touch(source: Cluster) -> io::Result<oneshot::Sender<()>> {
+    let (runtime, (keep, dropped)) = (
+        Builder::new_current_thread().enable_time().max_blocking_threads(MOST_SERVERS).build()?,
+        oneshot::channel(),
+    );
+    thread::Builder::new().spawn(move || {
+        let tasks = LocalSet::new();
+        tasks.spawn_local(with_all(source));
+        _ = tasks.block_on(&runtime, dropped);
+        runtime.shutdown_background();
+    })?;
+    Ok(keep)
+}
+
+async fn with_all(source: Cluster) {
     let mut tasks = HashMap::<String, JoinHandle<()>>::new();
     loop {
         let servers = source.call(|admin| admin.servers()).await;

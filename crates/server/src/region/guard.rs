@@ -11,13 +11,15 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::join_all;
+use pagefold_protocol::Refusal;
 use pagefold_protocol::region::DOWN_AFTER;
 use tokio::time::sleep;
 
-use super::tether::Tether;
+use super::tether::{State, Tether};
 use super::{Record, Region, key};
 use crate::caller::PeerId;
 use crate::groups::Group;
+use crate::keys::Key;
 
 /// A server stays sure for this long after it last reached the commit store, in microseconds.
 const SURE_FOR: u64 = DOWN_AFTER.as_micros() as u64;
@@ -78,6 +80,11 @@ impl Guard {
 /// For each group, a pulse that a server in doubt has seen, and a time before it did.
 type Pulses = HashMap<u16, (u64, u64)>;
 
+/// Says that some server expects to hear `follow`.
+fn followed(group: &Group) -> Key<'_, ()> {
+    Key::new(&group.records, "region-followed".into())
+}
+
 impl Region {
     /// Takes note that `pagefold follow` is on a connection.
     pub fn hear_follow(&self, peer: PeerId) {
@@ -102,21 +109,51 @@ impl Region {
                 self.pins.end_all();
                 self.has_changed.notified().await;
             }
-            if !self.look(home, &mut pulses).await || !self.guard.is_sure() {
+            if !self.look(home, home.number, &mut pulses).await || !self.guard.is_sure() {
                 let groups = self.groups.all();
-                self.look(&groups[round % groups.len()], &mut pulses).await;
+                self.look(&groups[round % groups.len()], home.number, &mut pulses).await;
             }
             sleep(if self.guard.is_sure() { PULSE_EVERY } else { LISTEN_EVERY }).await;
         }
     }
 
+    /// When this server last heard `follow`, or `now` if none is expected. One that has not met it goes by its peers' word on that.
+    async fn last_touch(&self, group: &Group, is_home: bool, now: u64) -> Result<u64, Refusal> {
+        let key = followed(group);
+        let is_expected = match key.get().await {
+            Err(Refusal::Damaged(_)) => key.set(None).await.map(|()| false)?,
+            found => found?.is_some(),
+        };
+        match self.guard.tether.state() {
+            State::Unheard => Ok(if is_expected { 0 } else { now }),
+            State::Heard(_, heard) => {
+                if is_home && !is_expected && now < heard + SILENT_AFTER {
+                    key.set(Some(&())).await?;
+                }
+                Ok(heard.min(now))
+            }
+            State::Ended if !is_home => Ok(now),
+            State::Ended => {
+                key.set(None).await?;
+                self.guard.tether.forget_end();
+                Ok(now)
+            }
+        }
+    }
+
+    /// On an operator's word.
+    pub(super) async fn expect_no_follow(&self) {
+        self.guard.tether.release();
+        join_all(self.groups.all().into_iter().map(async |group| followed(&group).set(None).await)).await;
+    }
+
     /// Says whether the group has answered.
-    async fn look(&self, group: &Group, pulses: &mut Pulses) -> bool {
+    async fn look(&self, group: &Group, home: u16, pulses: &mut Pulses) -> bool {
         let asked = self.guard.now();
         let Ok(stored) = self.read(group).await else { return false };
         let (ties, old) = (self.ties(), stored.clone().unwrap_or_default());
         let (last, seen) = *pulses.entry(group.number).or_insert((old.pulse, asked));
-        let heard = self.guard.tether.last_heard().map_or(asked, |heard| heard.min(asked));
+        let Ok(heard) = self.last_touch(group, group.number == home, asked).await else { return false };
         let (was_sure, is_in_touch) = (self.guard.is_sure(), asked < heard + SILENT_AFTER);
         if was_sure && is_in_touch {
             self.guard.reassure(heard);
@@ -130,7 +167,11 @@ impl Region {
                 // Whoever raised it may have been missing `follow` already.
                 self.guard.reassure(if is_in_touch { seen } else { seen.saturating_sub(SILENT_AFTER) });
                 // That doubt was everyone's, and one server has been given the word that ends it.
-                if !was_sure && !is_in_touch && self.guard.is_sure() {
+                if !was_sure
+                    && !is_in_touch
+                    && self.guard.is_sure()
+                    && self.guard.tether.state() != State::Unheard
+                {
                     self.guard.tether.release();
                 }
             }

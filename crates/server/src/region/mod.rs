@@ -172,7 +172,7 @@ impl Region {
         }
         let told = join_all(self.groups.all().iter().map(|group| self.tell(group))).await;
         if let Change::Resume = change {
-            self.guard.tether.release();
+            self.expect_no_follow().await;
         }
         if let (Change::Resume, None) = (change, serial) {
             self.guard.reassure(asked);

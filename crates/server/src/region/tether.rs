@@ -7,25 +7,46 @@ use parking_lot::Mutex;
 
 use crate::caller::PeerId;
 
-/// The connection on which `follow` was last heard, and when, while more is expected on it.
+/// What one server has heard of `follow`.
 #[derive(Default)]
-pub struct Tether(Mutex<Option<(PeerId, u64)>>);
+pub struct Tether(Mutex<State>);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum State {
+    #[default]
+    Unheard,
+    /// Last on this connection and at this time, and more is expected.
+    Heard(PeerId, u64),
+    /// No more is expected, which the other servers have yet to be told.
+    Ended,
+}
 
 impl Tether {
     pub fn hear(&self, peer: PeerId, now: u64) {
-        *self.0.lock() = Some((peer, now));
+        *self.0.lock() = State::Heard(peer, now);
     }
 
     /// Takes note that a connection has ended. Unless it was heard `since`, the kernel may only have given it up.
     pub fn hang_up(&self, peer: PeerId, since: u64) {
-        self.0.lock().take_if(|(last, heard)| *last == peer && *heard >= since);
+        let mut state = self.0.lock();
+        if matches!(*state, State::Heard(last, heard) if last == peer && heard >= since) {
+            *state = State::Ended;
+        }
     }
 
     pub fn release(&self) {
-        *self.0.lock() = None;
+        *self.0.lock() = State::Ended;
     }
 
-    pub fn last_heard(&self) -> Option<u64> {
-        self.0.lock().map(|(_, heard)| heard)
+    /// Takes note that the others have been told of an end.
+    pub fn forget_end(&self) {
+        let mut state = self.0.lock();
+        if *state == State::Ended {
+            *state = State::Unheard;
+        }
+    }
+
+    pub fn state(&self) -> State {
+        *self.0.lock()
     }
 }
