@@ -12,7 +12,22 @@ Control: the server is added 12 s before the cut.
 import sys
 import time
 
-from lib import CONTROL, TMP, caught_up, cut_off, elsewhere, etcd, follow, free_address, heal, kill_tree, make, must, serve, verdict
+from lib import (
+    CONTROL,
+    TMP,
+    caught_up,
+    cut_off,
+    elsewhere,
+    etcd,
+    follow,
+    free_address,
+    heal,
+    kill_tree,
+    make,
+    must,
+    serve,
+    verdict,
+)
 
 
 def member(name, address):

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The source takes no writes while nobody reads what `follow` prints: a log collector hangs, a pager is open, or Ctrl-S was typed.
+"""The source takes no writes while nobody reads what `follow` prints: a log collector hangs, or Ctrl-S was typed.
 
 Both regions and the link between them are sound.
 
