@@ -9,7 +9,8 @@
 **Fix.** `follow` sends each server a sign of life five times a second, on connections of its own, and the lease ends with the connection. So a `follow` that is stopped or killed, or whose follower is down, stops nothing.
 Ten seconds of silence on an open connection count as having been down, and a forced promotion already waits eleven. A server that alone misses `follow` goes on by its peers' pulse.
 
-An independent tester broke the first form twice. A server that had never heard `follow` raised the pulse for all, so a group now notes that `follow` is expected (`regions/new_server_keeps_cut_off_source_going`).
+An independent tester broke the first form in three ways. A server that had never heard `follow` raised the pulse for all, so a group now notes that `follow` is expected (`regions/new_server_keeps_cut_off_source_going`).
+An operator's word clears that note, or it would reach only one server (`regions/early_word_reaches_one_server`).
 And the signs of life stopped when nobody read the command's output, so they have a thread of their own (`regions/unread_output_of_follow_stops_source`).
 
 **Test.** `regions/cut_off_source_acknowledges_after_promotion`, and `a_source_stops_for_a_follow_that_falls_silent_and_not_for_one_that_ends_or_loses_its_follower`.

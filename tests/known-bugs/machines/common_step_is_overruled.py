@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The dates of all machines, and of the client, step 3 s ahead together, as when their time server is back. No two clocks disagree.
+"""The dates of all machines, and of the client, step 3 s ahead together, as when their time server is back.
 For some seconds commits are still dated 3 s early. `at=` a time after the step then shows later commits, or is refused for good.
 
 Cause: `date` overrules a step of over 2 s by the majority from before that step, until two newer reports have been read

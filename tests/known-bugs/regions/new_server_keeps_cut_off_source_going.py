@@ -2,7 +2,7 @@
 """A source that is cut off from a running `follow` acknowledges commits after `promote --source-is-down`, without end,
 if one of its servers was added in the 10 s before the cut, or restarts as the cut begins (`restart` as a further argument).
 
-Cause: a server that has never heard `follow` counts as in touch (server/src/region/guard.rs, `look`: `map_or(asked, ..)`). It gets
+Cause: a server that has never heard `follow` counts as in touch (server/src/region/guard.rs, `look`). It gets
 sure by the pulse, and then raises that for ever, so all the others stay sure too. `follow` lists the servers only every 10 s
 (recovery/src/region/touch.rs).
 

@@ -126,8 +126,10 @@ impl Region {
         };
         match self.guard.tether.state() {
             State::Unheard => Ok(if is_expected { 0 } else { now }),
+            // Another has had an operator's word.
+            State::Heard(_, heard) if is_home && !is_expected && now >= heard + SILENT_AFTER => Ok(now),
             State::Heard(_, heard) => {
-                if is_home && !is_expected && now < heard + SILENT_AFTER {
+                if is_home && !is_expected {
                     key.set(Some(&())).await?;
                 }
                 Ok(heard.min(now))
