@@ -49,6 +49,11 @@ const undone = new WeakMap();
 const starters = new WeakSet();
 /** @type {WeakMap<object, Line>} */
 const lines = new WeakMap();
+/**
+ * Whose start is under way on a connection. A subscriber can hold it up before TypeORM counts it.
+ * @type {WeakMap<object, Runner>}
+ */
+const starting = new WeakMap();
 const LONGEST_WAIT_MS = 10_000;
 const UNDONE = "the transaction began inside another on its connection, and has been rolled back with that";
 
@@ -79,7 +84,8 @@ const STEPS = {
     losers.delete(runner);
     if (undone.get(runner)) throw busy(UNDONE);
     levelsOf(runner)[runner.transactionDepth] = runner;
-    await step().catch((error) => {
+    starting.set(runner.driver.databaseConnection, runner);
+    await step().finally(() => starting.delete(runner.driver.databaseConnection)).catch((error) => {
       runner.isTransactionActive = runner.transactionDepth > 0;
       throw error;
     });
@@ -128,6 +134,7 @@ const STEPS = {
 function isClear(name, runner, owners) {
   const db = runner.driver.databaseConnection;
   const begun = (levels.get(db) ?? []).slice(0, runner.transactionDepth);
+  if (name === "startTransaction" && !owners.includes(starting.get(db) ?? runner)) return false;
   const innermost = begun.at(-1);
   if (!innermost || !db.inTransaction || unended.has(db) || undone.get(runner)) return true;
   if (name === "startTransaction") return owners.includes(innermost);
@@ -180,6 +187,25 @@ function wrap(name, step, around) {
 }
 
 /**
+ * Gives each transaction that a manager nests a runner of its own, so that those which overlap take turns.
+ * @param {any} manager
+ * @param {Runner} runner
+ */
+function nestApart(manager, runner) {
+  const plain = manager?.transaction;
+  if (!plain) return manager;
+  const isOpen = () => levels.get(runner.driver.databaseConnection)?.slice(0, runner.transactionDepth).includes(runner);
+  manager.transaction = (/** @type {unknown[]} */ ...args) => {
+    const work = args.at(-1);
+    if (!isOpen() || typeof work !== "function") return plain.apply(manager, args);
+    const inside = (/** @type {unknown} */ its) => (isOpen() ? work(its) : Promise.reject(busy(UNDONE)));
+    const source = manager.dataSource ?? manager.connection;
+    return enclosing.run([...(enclosing.getStore() ?? []), runner], () => plain.call(source.createEntityManager(), ...args.slice(0, -1), inside));
+  };
+  return manager;
+}
+
+/**
  * A driver gives all its callers the same runner. Each gets a proxy of its own instead, so that we can tell them apart.
  * @param {{ createQueryRunner(...args: unknown[]): Runner }} drivers
  */
@@ -203,7 +229,7 @@ function tellCallersApart(drivers) {
         return (name === "manager" && manager) || Reflect.get(runner, name);
       },
       set(_, name, value) {
-        if (name === "manager") manager = value;
+        if (name === "manager") manager = nestApart(value, proxy);
         return Reflect.set(runner, name, value);
       },
     });

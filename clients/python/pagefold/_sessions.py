@@ -29,6 +29,10 @@ def _refuse(instance: object) -> NoReturn:
     )
 
 
+def _database(session: Session, mapper: Mapper[Any]) -> str | None:
+    return session.get_bind(mapper).engine.url.database
+
+
 class _Guard:
     """Its methods are named for the session's events that they hear, and for the methods that they stand in for."""
 
@@ -110,7 +114,7 @@ class _Guard:
         for it in [state, *(related for _, _, related, _ in state.mapper.cascade_iterator("merge", state))]:
             if not it.has_identity or it.session is self._session:
                 continue
-            if not it.session or it.session.get_bind(it.mapper).engine.url == self._session.get_bind(it.mapper).engine.url:
+            if not it.session or _database(it.session, it.mapper) == _database(self._session, it.mapper):
                 _refuse(it.object)
 
     def _refuse_if_changed(self, instance: object) -> None:

@@ -67,7 +67,7 @@ fn operands<'a>(statement: &[&'a str]) -> BTreeSet<&'a str> {
     statement
         .iter()
         .copied()
-        .filter(|it| it.starts_with(|c: char| c == '\'' || c.is_alphanumeric()))
+        .filter(|it| it.starts_with(|c: char| "'_".contains(c) || c.is_alphanumeric()))
         .collect()
 }
 
