@@ -12,3 +12,5 @@
 
 **Cost.** Two small reads for each request to a backup in a folder, and for each object that a retirement copies between folders. A database that can't be opened is not dropped while its pack store lacks the mark.
 A mount that goes and returns within one request is still unseen.
+
+An independent tester found that the wait for the ties stopped creation in an outage (`operator/restart_in_outage_stops_creation`). So a database that has no commit yet does not wait, even in a copy from before a pairing.

@@ -8,7 +8,7 @@
 
 **Fix.** Every minute, and as it stops, a server raises a count in its group and then stamps the pack store with it. A server that starts with no peer, and finds a stamp above its count, keeps out until `pagefold recover`.
 
-**Test.** `server/copy_of_stopped_server_deletes_packs`.
+**Test.** `server/copy_of_stopped_server_deletes_packs`. An independent tester found that a lone server in its last folder did not look: `operator/lone_server_ignores_stamps`.
 
 **Cost.** One write to the commit store and three requests to the pack store each minute, for each server. A commit store that is put back from a copy stores no packs until `recover`, which the manual already asked for.
 

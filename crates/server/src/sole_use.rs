@@ -241,6 +241,9 @@ impl SoleUse {
                 if folder_key(group).get().await.is_ok_and(|last| last.as_ref() == Some(own))
                     && other_users(store, mark, own).await?.is_empty() =>
             {
+                if !self.catch_up(group, store, mark).await? {
+                    return Ok(Permission::Unconfirmed);
+                }
                 return self.note_places(group).await.map(|()| Permission::Granted);
             }
             Some(_) => Calls::Ask(Vec::new()),

@@ -385,7 +385,10 @@ impl Node {
             if current.as_ref() != Some(&ownership) {
                 return Ok(false);
             }
-            Box::pin(self.look_for_ties(group.number)).await?;
+            // A new database must not need the pack store.
+            if head.0 > 0 {
+                Box::pin(self.look_for_ties(group.number)).await?;
+            }
             let watermarks = async { owner.history().go_on_after(marked).await.map_err(refusal::of) };
             if let ((), false) = futures::try_join!(watermarks, self.region.prepare(region, &owner))? {
                 return Ok(false);
