@@ -146,7 +146,8 @@ impl Region {
     /// On an operator's word.
     pub(super) async fn expect_no_follow(&self) {
         self.guard.tether.release();
-        join_all(self.groups.all().into_iter().map(async |group| followed(&group).set(None).await)).await;
+        join_all(self.groups.all().into_iter().map(|group| async move { followed(&group).set(None).await }))
+            .await;
     }
 
     /// Says whether the group has answered.
