@@ -18,6 +18,7 @@ os.makedirs(PACKS, exist_ok=True)
 for name, server in [] if CONTROL else zip("ab", servers, strict=True):
     kill_tree(server)
     serve(name, server.address, *STORES)
-    time.sleep(4)
+    # Until it is a witness, which can take two looks of 2 s.
+    time.sleep(10)
 found = elsewhere(servers[0].url, "wiki", "CREATE TABLE t(v)", "INSERT INTO t VALUES (1)", "SELECT v FROM t")
 verdict(found != [[1]], f"a new database gives {found!r}")
