@@ -12,7 +12,8 @@ PACKS = TMP + "/packs"
 STORES = "--packs", PACKS, "--etcd", etcd("etcd").url
 servers = [serve(name, free_address(), *STORES) for name in "ab"]
 write(servers[0].url, "shop", "CREATE TABLE t(v)")
-time.sleep(2)
+# The second server must be a witness before the first is killed.
+time.sleep(10)
 os.rename(PACKS, PACKS + ".unmounted")
 os.makedirs(PACKS, exist_ok=True)
 for name, server in [] if CONTROL else zip("ab", servers, strict=True):
