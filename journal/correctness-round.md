@@ -83,3 +83,37 @@ The cost was measured as above. Every answer was right. The host was busy in the
 | `hot --processes 200` | 9,740, 9,664, 8,092 | 9,212, 4,430, 7,824 |
 | `fleet`, transactions a second | 3,873, 3,937, 3,886 | 3,929, 3,892, 3,889 |
 | its writes' p99, in ms | 15.9, 15.1, 17.4 | 15.7, 26.8, 16.1 |
+
+## The third set of fixes, after c7cf03f8
+
+Three independent tests of c7cf03f8 gave 41 scripts: 11 on the packages, 20 on the operator's tools, and 10 from recorded runs. Those had 323,668 commits and 472 faults, and
+34 more runs had wrong clocks. Of the promises, 67 held at least in part, 17 were violated and 47 were not checked.
+
+Four more tried the fixes, for about half an hour each, and made 29 finds, of which a few are the same. Most came from the fixes. The worst, which gave wrong rows to threads, is fixed. [Some are open](bugs/late-finds-on-fences-and-stamps.md),
+and so are [these faults](faults-left-open.md). Nobody tried the commits after 908c1b89, 2711ec49, the calls over TLS, the names of failed recoveries, etcd behind a proxy, hung cells, the caches' identity or the console.
+
+Eight scripts that had been removed with their bugs were run again. One showed that [its fix had been lost](bugs/transaction-helper-never-wins.md).
+
+Fourteen tests that had never been seen to fail ran with their fixes turned off, and thirteen failed: those of the room for a move, the owner's check of a page, the journal's spill, sequences by hand, metrics, the keyring,
+listings, the last fold's checkpoint, two of the date's steps and two of panics. `a_commit_names_the_content_that_sqlite_had…` passed with `OtherBases` off, which is only a part of its fix.
+
+An independent reader found 21 changed tests as strict as before, and one rightly looser. The two scripts of deadlocks have their bounds of 2.5 s again. These remain:
+
+- `views.rs` no longer checks that a padded transaction which has only read refuses `serialize`.
+- `operator/restart_in_outage_stops_creation` failed twice in six runs with its fix. Its waits were raised to 10 s, with no proof of the cause and no second reader.
+- The manual's exception for files with no journal has grown from the local file to any.
+
+The reproductions of earlier releases ran on c7cf03f8. All 36 of 23cab19 and all 58 of 9bf803e passed. Of 0f4ad6b's, 130 passed, `known_returning_row_is_lost` showed, and ten did not reach their faults.
+Three of those pass with `--names-in-metrics`, and an independent test showed by other routes that the dangers of five are gone. `admin_token_destroys_held_history` is refused as too old, and the control of
+`large_insert_spins_for_minutes` was too slow on the busy machine.
+
+A run of all tests on 70f9b849 was stopped after 42, beside builds. All but the heaviest ran on cc2cc78d, and one of 2,250 failed, for a lock that 01202713 kept too long.
+
+The cost was measured as above, and every answer was right.
+
+| | 5645dc8 | 908c1b89 |
+| --- | --- | --- |
+| `hot --processes 1`, commits a second | 471, 442, 451 | 389, 355, 468 |
+| `hot --processes 200` | 10,059, 8,541, 9,593 | 8,531, 8,258, 8,769 |
+| `fleet`, transactions a second | 3,916, 3,915, 3,902 | 3,882, 3,934, 3,874 |
+| its writes' p99, in ms | 14.5, 15.9, 16.4 | 15.6, 16.1, 16.8 |

@@ -24,4 +24,4 @@ PROGRAM = """
     child and os.waitpid(child, 0)
 """
 longest = max(map(float, must(with_python_package(PROGRAM, MODE)).split()))
-verdict(longest > 25, f"the longest call took {longest} s")
+verdict(longest > 2.5, f"the longest call took {longest} s")

@@ -43,4 +43,4 @@ PROGRAM = """
     process.send ? worker() : main();
 """
 seen = json.loads(must(with_node_package(NODE.replace("shop.db=shop", "one.db=one,two.db=two") + PROGRAM, MODE)))
-verdict(any(it["errors"] or it["longest"] > 25000 for it in seen), f"in 8 s, with times in ms: {seen}")
+verdict(any(it["errors"] or it["longest"] > 2500 for it in seen), f"in 8 s, with times in ms: {seen}")

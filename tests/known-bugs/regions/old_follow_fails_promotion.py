@@ -1,0 +1,31 @@
+#!/usr/bin/python3
+"""While a `follow` of 5645dc8 runs, `promote` fails each time if a database's window was changed just before its drop.
+
+Cause: `promote` makes such a dropped copy afresh (recovery/src/region/arrange.rs, `has_policy_of` in `drop_whole`), while the
+earlier `follow` takes the old one for whole, and abandons each copy that is still recovering (`arrange`).
+
+Control: `follow` is of this release.
+"""
+
+import signal
+import time
+
+from lib import BIN, CONTROL, caught_up, elsewhere, follow, give_up, must, previous, regions, say, using, verdict
+
+GONE = [f"gone{it}" for it in range(6)]
+source, follower = regions("shop", *GONE)
+with using(BIN if CONTROL else previous()):
+    following = follow(source.url, follower.url, "--json")
+caught_up(following) or give_up("it does not catch up")
+following.send_signal(signal.SIGSTOP)
+for name in GONE:
+    must(source.url, "retention", name, "90d")
+    must(source.url, "drop", name)
+following.send_signal(signal.SIGCONT)
+caught_up(following) or give_up("it does not catch up")
+time.sleep(3)
+done = say(follower.url, "promote")
+if done.returncode:
+    print("a write to the source gives", elsewhere(source.url, "shop", "INSERT INTO t VALUES (2)"))
+    say(follower.url, "promote")
+verdict(done.returncode != 0, f"`promote` says: {done.stderr or done.stdout}")
