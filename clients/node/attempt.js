@@ -6,7 +6,7 @@ const { busy } = require("./errors");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
- * @typedef {{ db?: Database, refusal?: Error, wasCalled?: boolean, commits?: number, hasCommitted?: boolean, isOnStack?: boolean, outer?: Attempt, isRepeatable: boolean, offersLock: boolean, hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
+ * @typedef {{ db?: Database, refusal?: Error, wasCalled?: boolean, commits?: number, hasCommitted?: boolean, isOnStack?: boolean, outer?: Attempt, isRepeatable: boolean, offersLock: boolean, hasLock: boolean, needsLock: boolean, looksBeside?: boolean, hasEffects: boolean, deadline: number }} Attempt
  */
 
 const NEEDS_LOCK = "the transaction must begin again under the lock";
@@ -56,10 +56,30 @@ function noteWrite(file, db) {
   if (attempt?.refusal) throw attempt.refusal;
   if (!attempt?.db || attempt.db === db) return;
   // A second connection to the same database would wait for that very lock.
-  const isSame = !attempt.needsLock && path.resolve(file) === path.resolve(attempt.db.name);
+  const isSame = !attempt.needsLock && !attempt.looksBeside && path.resolve(file) === path.resolve(attempt.db.name);
   // Beside a function that awaits, this may be a timer's write, where nothing would catch an error.
   if (isSame || !attempt.isOnStack) attempt.hasEffects = true;
   else noteEffects();
 }
 
-module.exports = { NEEDS_LOCK, attempts, isInside, noteEffects, noteWrite, offerLock };
+/**
+ * Comes before a query. A commit is not validated against what a second connection to its database has read, so the function
+ * begins again under the lock once it has returned.
+ * @param {Database} db
+ */
+function noteRead(db) {
+  const attempt = attempts.getStore();
+  if (!attempt?.db || attempt.db === db || attempt.hasLock || attempt.hasEffects) return;
+  if (path.resolve(db.name) === path.resolve(attempt.db.name)) attempt.looksBeside = true;
+}
+
+/**
+ * Comes between a call and its commit.
+ * @param {Attempt} attempt
+ */
+function checkLock(attempt) {
+  attempt.needsLock ||= Boolean(attempt.looksBeside) && !attempt.hasEffects;
+  if (attempt.needsLock) throw busy(NEEDS_LOCK);
+}
+
+module.exports = { attempts, checkLock, isInside, noteEffects, noteRead, noteWrite, offerLock };

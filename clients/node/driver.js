@@ -3,7 +3,7 @@
 
 const { AsyncLocalStorage } = require("node:async_hooks");
 const Database = require("better-sqlite3");
-const { attempts, noteWrite } = require("./attempt");
+const { attempts, noteRead, noteWrite } = require("./attempt");
 const { busy } = require("./errors");
 const { Beginning } = require("./places");
 const { mayBeTypeORMs, watchTypeORM } = require("./typeorm");
@@ -229,7 +229,7 @@ for (const name of ["run", "get", "all", "iterate"]) {
   statements[name] = function (...values) {
     const { database, source } = this;
     lookForTypeORM(database, source);
-    if (this.reader && this.readonly) return method.apply(this, values);
+    if (this.reader && this.readonly) return noteRead(database), method.apply(this, values);
     return watch(database, source, programsStatements.has(this), (sql) => method.apply(sql === source ? this : database.prepare(sql), values));
   };
 }

@@ -5,7 +5,7 @@ const { AsyncLocalStorage, createHook } = require("node:async_hooks");
 const { busy } = require("./errors");
 
 /**
- * @typedef {{ mayGo: () => boolean, wake: () => void }} Waiter
+ * @typedef {{ mayGo: () => boolean, wake: () => void, since: number, timeout: number }} Waiter
  */
 
 const STILL_OPEN = "another caller's transaction has stayed open on the connection, and this one could be rolled back with it";
@@ -39,38 +39,56 @@ function goOnInside(owners, start) {
 
 /** The steps that wait for another caller's transaction on one connection, oldest first. */
 class Line {
-  /** @type {Set<Waiter>} */
-  #waiters = new Set();
+  /**
+   * By kind. Of each, only the first is asked whether it may go as the line moves.
+   * @type {Map<object, Set<Waiter>>}
+   */
+  #waiters = new Map();
   #lastMoved = 0;
+  /** @type {NodeJS.Timeout | undefined} */
+  #timer;
 
   /** Comes when a transaction may have ended. */
   move() {
-    for (const waiter of this.#waiters) {
-      if (!waiter.mayGo()) continue;
-      this.#lastMoved = performance.now();
-      return waiter.wake();
+    /** @type {Waiter | undefined} */
+    let oldest;
+    for (const [first] of this.#waiters.values()) if (first.since < (oldest?.since ?? Infinity) && first.mayGo()) oldest = first;
+    if (oldest) this.#lastMoved = performance.now();
+    oldest?.wake();
+  }
+
+  /** @param {Waiter} waiter */
+  #isLate = ({ since, timeout }) => performance.now() > Math.max(since, this.#lastMoved) + timeout;
+
+  /** Wakes those that are late, and of each kind the first that may go. */
+  #look() {
+    for (const alike of this.#waiters.values()) {
+      [...alike].find((it) => it.mayGo())?.wake();
+      for (const waiter of alike) if (this.#isLate(waiter)) waiter.wake();
     }
   }
 
   /**
    * Calls `attempt` whenever it may go, until that says that it has. It is busy if the line stands still for the timeout.
+   * @param {object} kind
    * @param {() => boolean} mayGo
    * @param {() => Promise<boolean>} attempt
    * @param {number} timeout
    */
-  async wait(mayGo, attempt, timeout) {
-    const [waiter, since] = [{ mayGo, wake() {} }, performance.now()];
-    this.#waiters.add(waiter);
+  async wait(kind, mayGo, attempt, timeout) {
+    const waiter = { mayGo, wake() {}, since: performance.now(), timeout };
+    const alike = this.#waiters.get(kind) ?? new Set();
+    if (this.#waiters.size === 0) this.#timer = setInterval(() => this.#look(), LONGEST_SLEEP_MS);
+    this.#waiters.set(kind, alike.add(waiter));
     try {
       while (!(mayGo() && (await attempt()))) {
-        if (performance.now() > Math.max(since, this.#lastMoved) + timeout) throw busy(STILL_OPEN);
-        await new Promise((resolve) => {
-          const timer = setTimeout(resolve, LONGEST_SLEEP_MS);
-          waiter.wake = () => (clearTimeout(timer), resolve(undefined));
-        });
+        if (this.#isLate(waiter)) throw busy(STILL_OPEN);
+        await new Promise((resolve) => (waiter.wake = () => resolve(undefined)));
       }
     } finally {
-      this.#waiters.delete(waiter);
+      alike.delete(waiter);
+      if (alike.size === 0) this.#waiters.delete(kind);
+      if (this.#waiters.size === 0) clearInterval(this.#timer);
       this.move();
     }
   }

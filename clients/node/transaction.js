@@ -3,7 +3,7 @@
 
 const { setTimeout: sleep } = require("node:timers/promises");
 const { isAsyncFunction, isGeneratorFunction, isPromise } = require("node:util").types;
-const { NEEDS_LOCK, attempts, isInside, noteWrite, offerLock } = require("./attempt");
+const { attempts, checkLock, isInside, noteWrite, offerLock } = require("./attempt");
 const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions } = require("./driver");
 const { busy, isBusy, partlySaved } = require("./errors");
 const { beginUnlessHindered, isHindered, pause } = require("./hindered");
@@ -78,10 +78,10 @@ function transaction(source, work, { timeout = 10_000, repeatable = false } = {}
  */
 async function repeat(run, timeout, isRepeatable) {
   const deadline = performance.now() + timeout;
-  let hasLock = !isRepeatable;
+  let [hasLock, offersLock] = [!isRepeatable, !isRepeatable];
   for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, LONGEST_PAUSE_MS)) {
     /** @type {Attempt} */
-    const attempt = { outer: attempts.getStore(), isRepeatable, offersLock: !isRepeatable, hasLock, needsLock: false, hasEffects: false, deadline };
+    const attempt = { outer: attempts.getStore(), isRepeatable, offersLock, hasLock, needsLock: false, hasEffects: false, deadline };
     try {
       return await attempts.run(attempt, run, attempt);
     } catch (error) {
@@ -89,6 +89,7 @@ async function repeat(run, timeout, isRepeatable) {
       if (attempt.hasEffects || !(attempt.needsLock || (isBusy(error) && performance.now() < deadline))) throw error;
     } finally {
       hasLock ||= attempt.needsLock;
+      offersLock ||= Boolean(attempt.looksBeside);
       // What it has left running is no part of it.
       Object.assign(attempt, { hasLock: true, db: undefined, outer: undefined });
     }
@@ -152,7 +153,7 @@ async function atOnce(db, work, attempt, briefly) {
       if (isPromise(result)) result.catch(() => {});
       throw attempt.refusal;
     }
-    if (attempt.needsLock) throw busy(NEEDS_LOCK);
+    checkLock(attempt);
     enclosed.delete(db);
     db.exec("COMMIT");
     return result;
@@ -187,7 +188,7 @@ async function inKnex(knex, work, attempt) {
     beginUnlessHindered(connection, () => briefly(() => connection.exec(beginning(attempt))));
     const result = await call(connection, () => work(trx), attempt);
     while (!attempt.hasLock && mustWait(connection, attempt)) await nextEnd();
-    if (attempt.needsLock) throw busy(NEEDS_LOCK);
+    checkLock(attempt);
     return result;
   };
   try {

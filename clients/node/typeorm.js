@@ -177,8 +177,10 @@ function wrap(name, step, around) {
     const owners = [...(levels.get(db) ?? []).filter((it) => enclosing.getStore()?.includes(it)), this];
     const mayGo = () => isClear(name, this, owners);
     const attempt = () => inTurn(db, async () => mayGo() && around(this, () => step.apply(this, args)).then(() => true));
+    // The first starts of runners that were called from the same transaction all wait for the same thing.
+    const kind = name === "startTransaction" && !starters.has(this) ? (owners.at(-2) ?? db) : mayGo;
     const take = async () => {
-      if (!(await attempt().finally(() => line.move()))) await line.wait(mayGo, attempt, LONGEST_WAIT_MS);
+      if (!(await attempt().finally(() => line.move()))) await line.wait(kind, mayGo, attempt, LONGEST_WAIT_MS);
     };
     if (name !== "startTransaction") return enclosing.run(owners, take);
     starters.add(this);
@@ -238,19 +240,46 @@ function tellCallersApart(drivers) {
 }
 
 /**
+ * @param {any} runners The prototype of TypeORM's query runners.
+ * @param {any} drivers That of its drivers.
+ */
+function adopt(runners, drivers) {
+  if (!runners || wrapped.has(runners)) return;
+  wrapped.add(runners);
+  if (drivers) tellCallersApart(drivers);
+  for (const [name, around] of Object.entries(STEPS)) runners[name] = wrap(name, runners[name], around);
+}
+
+/**
+ * A bundled TypeORM is in no list of modules. But its driver stores the new connection before the event loop's next turn,
+ * and for so long a setter shows us who that is.
+ */
+function awaitDriver() {
+  const name = "databaseConnection";
+  /**
+   * @this {any}
+   * @param {object} value
+   */
+  function set(value) {
+    Object.defineProperty(this, name, { configurable: true, writable: true, enumerable: true, value });
+    const isDriver = lastSteps.has(value) && this.options?.type === "better-sqlite3" && this.createQueryRunner;
+    if (isDriver) adopt(Object.getPrototypeOf(this.createQueryRunner()), Object.getPrototypeOf(this));
+  }
+  if (name in Object.prototype || !Reflect.defineProperty(Object.prototype, name, { configurable: true, set })) return;
+  setImmediate(() => Reflect.deleteProperty(Object.prototype, name));
+}
+
+/**
  * Comes as TypeORM may be setting a connection up, so by then the program has loaded it.
  * @param {object} db
  */
 function watchTypeORM(db) {
   if (!lastSteps.has(db)) lastSteps.set(db, undefined);
   for (const file of Object.keys(require.cache ?? {}).filter((it) => RUNNER.test(it))) {
-    const runners = require.cache[file]?.exports.BetterSqlite3QueryRunner?.prototype;
-    if (!runners || wrapped.has(runners)) continue;
-    wrapped.add(runners);
     const drivers = require.cache[file.replace(/QueryRunner\.js$/, "Driver.js")]?.exports.BetterSqlite3Driver?.prototype;
-    if (drivers) tellCallersApart(drivers);
-    for (const [name, around] of Object.entries(STEPS)) runners[name] = wrap(name, runners[name], around);
+    adopt(require.cache[file]?.exports.BetterSqlite3QueryRunner?.prototype, drivers);
   }
+  awaitDriver();
 }
 
 /** @param {object} db */

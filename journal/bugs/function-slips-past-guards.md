@@ -11,5 +11,5 @@
 
 **Cost.** One pragma for each call in Node.
 
-**Still open:** `stock_dialect_pools_lost_transaction`. SQLAlchemy's own dialect pools a connection whose commit has failed, on a local file too. None of our Python code runs there,
-and SQLite keeps a busy transaction open so that `COMMIT` can be tried again. No cure was tried.
+**Still open:** `stock_dialect_pools_lost_transaction`. SQLAlchemy's own dialect pools a connection whose commit has failed, on a local file too. SQLite keeps a busy transaction open so that `COMMIT` can be tried again.
+Importing `pagefold.sqlalchemy` now has every pool roll such a connection back (`test_a_stock_dialect_pools_no_lost_transaction`). Without that import none of our Python code runs there.

@@ -51,7 +51,7 @@ class Attempt:
         #: It is on a bare connection, so no ORM refuses its older objects.
         self.is_bare = False
         self._whole = whole or _bound.Call(0)
-        self.is_repeatable, self._offers_lock = is_repeatable, not is_repeatable
+        self.is_repeatable, self._offers_lock = is_repeatable, not is_repeatable or self._whole.looks_beside
         self.was_called = self.has_committed = self._is_calling = False
         self.helpers = _threads.Helpers()
         self._has_effects = self._is_over = False
@@ -110,6 +110,7 @@ class Attempt:
             raise TypeError("a transaction's function must do its work before it returns, so it can't be async or a generator")
         if self.needs_lock:
             raise _NeedsLock
+        before_commit(self.db)
         _count_commits()
         return result
 
@@ -211,6 +212,23 @@ def _lock(attempts: list[Attempt]) -> None:
         if attempt.needs_lock or not attempt.has_lock and attempt.can_repeat():
             attempt.needs_lock = True
             raise _NeedsLock
+
+
+def note_use(db: sqlite3.Connection, *, may_unwind: bool = True) -> None:
+    """Comes before a statement. A function's commit is not validated against what a second connection to its database reads.
+
+    So it begins again under the lock: at once if it `may_unwind`, and otherwise before its commit.
+    """
+    for attempt in _attempts():
+        is_exposed = attempt._is_calling and not (attempt.has_lock or attempt.has_committed or attempt._whole.looks_beside)
+        if is_exposed and attempt.db is not None and attempt.db is not db and _locking.share_database(attempt.db, db):
+            attempt._whole.looks_beside = True
+            if may_unwind:
+                _lock([attempt])
+
+
+def before_commit(db: sqlite3.Connection | None) -> None:
+    _lock([it for it in _attempts() if it.db is db and it._whole.looks_beside and not it.has_committed])
 
 
 def check_open(db: sqlite3.Connection) -> None:

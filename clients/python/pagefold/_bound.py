@@ -26,6 +26,8 @@ class Call:
         self._database: str | None = None
         #: Its busy error is meant to free the thread, so it is not repeated.
         self.is_turned_away = False
+        #: It uses a second connection to its database, to whose writes its lock must give way.
+        self.looks_beside = False
 
     def enter(self, db: sqlite3.Connection, is_repeatable: bool) -> None:
         """Comes before each attempt begins. It is busy at once if enough others are waiting."""
@@ -40,10 +42,7 @@ class Call:
         # A process with one database has nothing better for its threads to do.
         if is_stalled and len(_progress) > 1 and self not in _calls[self._database][:_MOST_WAITING]:
             self.is_turned_away = True
-            error = sqlite3.OperationalError("database is locked")
-            error.sqlite_errorcode, error.sqlite_errorname = sqlite3.SQLITE_BUSY, "SQLITE_BUSY"
-            error.add_note(f"no transaction has begun there for seconds, and {_MOST_WAITING} threads are waiting already")
-            raise error
+            raise _locking.busy(f"no transaction has begun there for seconds, and {_MOST_WAITING} threads are waiting already")
 
     def note_progress(self) -> None:
         if self._database is not None:

@@ -5,7 +5,7 @@ Python begins a transaction only at its first write, so what was read before wou
 
 import re
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -31,6 +31,8 @@ class _Transaction:
     is_early: bool = True
     #: The program has asked for it, as by `with engine.begin()`.
     is_block: bool = False
+    #: A function's other binds are `locked`. One on its own database is `concurrent`, and is handed its lock to write.
+    name: str = ""
     has_written: bool = False
     #: SQLite's was open as the last statement began, as it would be on a local file or in a block.
     was_open: bool = False
@@ -43,6 +45,8 @@ _transactions: dict[sqlite3.Connection, _Transaction] = {}
 
 def _prepare(db: sqlite3.Connection, sql: str) -> str:
     _attempt.check_open(db)
+    # SQLAlchemy would give this connection up, though its session may outlive the function.
+    _attempt.note_use(db, may_unwind=False)
     if (attempt := _attempt.current()) and attempt.db is db and db.in_transaction and _changes_foreign_keys(db, sql):
         raise sqlite3.ProgrammingError("foreign_keys can't change in a transaction's function; set it in a `connect` listener")
     if transaction := _transactions.get(db):
@@ -58,13 +62,17 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
             _commit(db)
         elif not (db.in_transaction or _STANDS_ALONE.match(sql)):
             may_only_read = not (transaction.is_block or _locking.is_write(sql))
-            begin = _locking.prepare(db, "BEGIN", may_only_read)
+            with _locking.naming(transaction.name) if transaction.name else nullcontext():
+                begin = _locking.prepare(db, "BEGIN", may_only_read)
             sqlite3.Cursor(db).execute(begin)
             if begin == _locking.BEGIN_BESIDE_OWN_LOCK:
                 # A first query that has usually led to a write would wait its turn, behind that lock. This never waits.
                 _locking.ask(db, "PRAGMA schema_version")
         transaction.is_early = transaction.is_early and not _BEGINS_ON_A_FILE.match(sql)
-    return _attempt.prepare(db, sql)
+    sql = _attempt.prepare(db, sql)
+    if transaction and transaction.name == "concurrent" and _locking.is_write(sql) and not _locking.has_lock(db):
+        raise _locking.busy("the function has lost its lock, so what it has read on another bind may be out of date")
+    return sql
 
 
 def _changes_foreign_keys(db: sqlite3.Connection, sql: str) -> bool:
@@ -128,10 +136,26 @@ def _note_block(db: sqlite3.Connection) -> None:
         transaction.is_block = True
 
 
+def name_transaction(db: sqlite3.Connection, name: str) -> None:
+    """Comes between SQLAlchemy's start of a transaction and its first statement."""
+    if transaction := _transactions.get(db):
+        transaction.name = name
+
+
 @event.listens_for(Session, "after_begin")
 def _note_sessions_block(session: Session, transaction: Any, connection: Any) -> None:
     if isinstance(connection.dialect, Dialect) and transaction.origin.name != "AUTOBEGIN":
         _note_block(unwrap(connection.connection))
+
+
+@event.listens_for(Pool, "reset")
+def _end_lost_transaction(connection: Any, record: Any, state: Any) -> None:
+    """SQLAlchemy's own dialects take a failed commit for the end of its transaction, and pool the connection with that open."""
+    if state.transaction_was_reset and state.asyncio_safe and record is not None:
+        db = record.driver_connection
+        is_sqlite = isinstance(db, sqlite3.Connection) or type(db).__module__.startswith("aiosqlite")
+        if is_sqlite and db.in_transaction:
+            connection.rollback()
 
 
 class Dialect(SQLiteDialect_pysqlite):
@@ -187,6 +211,7 @@ class Dialect(SQLiteDialect_pysqlite):
         if (transaction := _transactions.get(unwrap(dbapi_connection))) and transaction.ended_by:
             self.do_rollback(dbapi_connection)
             raise _attempt.ended_by(transaction.ended_by)
+        _attempt.before_commit(unwrap(dbapi_connection))
         _locking.before_commit(unwrap(dbapi_connection))
         _end(unwrap(dbapi_connection))
         _commit(unwrap(dbapi_connection))

@@ -176,6 +176,17 @@ def note_holder(db: sqlite3.Connection, has_lock: bool = True) -> None:
     _holders[db] = _Holder((_owner.get(), threading.get_ident()), has_lock)
 
 
+def has_lock(db: sqlite3.Connection) -> bool:
+    return db in _holders and _holders[db].has_lock
+
+
+def busy(reason: str) -> sqlite3.OperationalError:
+    error = sqlite3.OperationalError("database is locked")
+    error.sqlite_errorcode, error.sqlite_errorname = sqlite3.SQLITE_BUSY, "SQLITE_BUSY"
+    error.add_note(reason)
+    return error
+
+
 def keep_locks() -> None:
     """None of this code's transactions is to give its lock up for having only read."""
     for db, holder in _holders.copy().items():
@@ -265,6 +276,11 @@ def _holders_beside(db: sqlite3.Connection, is_wanted: Callable[[_Holder], bool]
     others = [other for other, holder in _holders.copy().items() if other is not db and is_wanted(holder)]
     database = others and ask(db, "PRAGMA pagefold_database")
     return [other for other in others if database and ask(other, "PRAGMA pagefold_database") == database and other.in_transaction]
+
+
+def share_database(one: sqlite3.Connection, other: sqlite3.Connection) -> bool:
+    database = ask(one, "PRAGMA pagefold_database")
+    return bool(database) and database == ask(other, "PRAGMA pagefold_database")
 
 
 def ask(db: sqlite3.Connection, pragma: str) -> str | None:

@@ -14,7 +14,7 @@ from collections import deque
 from typing import IO, Any, Self
 from weakref import WeakSet
 
-from . import _locking
+from . import _attempt, _locking
 
 _ROWS_IN_A_BATCH = 1000
 _BYTES_IN_MEMORY = 2 << 20
@@ -100,6 +100,7 @@ class SpoolingCursor(sqlite3.Cursor):
 class _Cursor(SpoolingCursor):
     def execute(self, sql: str, parameters: Any = (), /) -> Self:
         db, others = self.connection, self._leave()
+        _attempt.note_use(db)
         was_outside = not db.in_transaction
         try:
             super().execute(sql, parameters)

@@ -12,6 +12,7 @@ from sqlalchemy.exc import InvalidRequestError
 from sqlalchemy.orm import Session, scoped_session, sessionmaker
 
 from . import _attempt, _locking
+from ._binds import following_binds
 from ._dialect import Dialect, unwrap
 from ._sessions import refusing_older
 
@@ -43,7 +44,7 @@ def transaction(source: Any, work: Callable[[Any], _T], *, timeout: float = 30.0
             with source.begin() as connection:
                 _begin(attempt, connection)
                 return _call(attempt, work, connection)
-        with _session(source) as session, refusing_older(session, attempt), session.begin():
+        with _session(source) as session, refusing_older(session, attempt), following_binds(session, attempt), session.begin():
             # One that is bound to a connection may be part of that one's transaction, as in tests.
             if isinstance(session.bind, Connection) and session.bind.in_transaction():
                 attempt.has_lock = True

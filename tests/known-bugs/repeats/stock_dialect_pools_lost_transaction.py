@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """With SQLAlchemy's own SQLite dialects, a conflict at `Connection.commit()` fails the next request with "interrupted".
 
-SQLAlchemy pools the connection with no rollback, so the lost transaction is still open when the next request gets it. Only our
-dialect rolls back (`_commit` in clients/python/pagefold/_dialect.py), and it has no async form, so every program on
-`sqlite+aiosqlite` is open to this. The control has no other writer.
+SQLAlchemy pools the connection with no rollback, so the lost transaction is still open when the next request gets it. Importing
+`pagefold.sqlalchemy` has every pool roll back (clients/python/pagefold/_dialect.py), but this program does not import it.
+The control has no other writer.
 """
 
 from lib import must, py, shop, verdict

@@ -81,7 +81,15 @@ test("one that has written on a second connection to its own database is not cal
   assert.deepEqual(column("SELECT * FROM log"), [1]);
 });
 
-test("one that only reads another database is", async () => {
+withKnex("one that reads there first may still write there, before an await or after it", async (knex) => {
+  const second = connect();
+  const count = () => log(second.prepare("SELECT count(*) FROM log").pluck().get(), second);
+  await pagefold.transaction(db, count);
+  await pagefold.transaction(knex, async () => (await nextTurn(), count()));
+  assert.deepEqual(column("SELECT * FROM log"), [0, 1]);
+});
+
+test("one that only reads another database is called again", async () => {
   tally.expectedLosses = 1;
   await pagefold.transaction(db, () => (ledger.transaction(() => ledger.prepare("SELECT * FROM log").all())(), sell()));
   assertSoldOnce();

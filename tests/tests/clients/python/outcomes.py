@@ -217,5 +217,85 @@ class SQLAlchemy(Outcomes):
         self.assertEqual(column("SELECT id FROM sales"), [])
 
 
+class TwoBinds(Case):
+    def sessions(self, name):
+        """Stock is bound to a second engine."""
+        self.other = sqlalchemy.create_engine(f"sqlite+pagefold:///{name}")
+        return sqlalchemy.orm.sessionmaker(engine, binds={MappedStock: self.other})
+
+    def sell_object(self, session):
+        session.get(MappedStock, 1).n -= 1
+        session.add(MappedSale())
+
+    def test_the_error_says_what_is_saved_if_the_later_commit_fails(self):
+        def fail_second(connection):
+            commits.append(connection)
+            if len(commits) == 2:
+                be_busy()
+
+        def sell_on_one(session):
+            session.execute(sqlalchemy.text("SELECT * FROM log"))
+            session.get(MappedStock, 1).n -= 1
+
+        for work in [self.sell_object] + [sell_on_one] * 8:
+            self.setUp()
+            commits, source = [], self.sessions("ledger")
+            for bind in engine, self.other:
+                sqlalchemy.event.listen(bind, "commit", fail_second)
+            with self.assertRaises(sqlite3.OperationalError) as caught:
+                pagefold.sqlalchemy.transaction(source, work, repeatable=False)
+            sqlalchemy.event.remove(engine, "commit", fail_second)
+            saved = 100 - column("SELECT n FROM stock", "ledger")[0] + len(column("SELECT id FROM sales"))
+            told = pagefold.is_busy(caught.exception), "only a part" in str(caught.exception)
+            self.assertEqual((saved, *told), (1, False, True) if saved else (0, True, False))
+
+    def test_one_to_the_same_database_writes_under_the_lock_that_the_first_has_read_under(self):
+        def work(session):
+            n = session.scalar(sqlalchemy.text("SELECT n FROM stock"))
+            session.execute(sqlalchemy.update(MappedStock).values(n=n - 1))
+
+        def let_rival_in(connection, cursor, sql, *_):
+            self.race(9)
+
+        source = self.sessions("shop")
+        sqlalchemy.event.listen(self.other, "after_cursor_execute", let_rival_in)
+        pagefold.sqlalchemy.transaction(source, work)
+        self.assertEqual((self.losses, column("SELECT n FROM stock")), (0, [99]))
+
+    def test_one_database_is_not_written_through_both(self):
+        with self.assertRaisesRegex(sqlalchemy.exc.SQLAlchemyError, "two binds"):
+            pagefold.sqlalchemy.transaction(self.sessions("shop"), self.sell_object)
+        self.assertEqual((column("SELECT n FROM stock"), column("SELECT id FROM sales")), ([100], []))
+
+
+class SecondConnection(Case):
+    def test_a_session_that_has_read_for_a_function_is_still_of_use(self):
+        def work(session):
+            n = outer.scalar(sqlalchemy.text("SELECT n FROM stock"))
+            session.execute(sqlalchemy.update(MappedStock).values(n=n - 1))
+            self.calls += 1
+            session.commit()
+
+        with sessions() as outer:
+            pagefold.sqlalchemy.transaction(sessions, work)
+            self.assertEqual(outer.scalar(sqlalchemy.text("SELECT 7")), 7)
+        self.assertEqual((self.calls, column("SELECT n FROM stock")), (1 + ARE_REPEATABLE, [99]))
+
+    def test_a_function_may_read_and_then_write_there(self):
+        for run in pagefold.connect("shop", isolation_level=None).execute, lambda sql: execute(sql, "second"):
+            pagefold.django.transaction(lambda run=run: (run("SELECT * FROM log").fetchall(), run("INSERT INTO log VALUES (1)")))
+        self.assertEqual(column("SELECT * FROM log"), [1, 1])
+
+    def test_a_stock_dialect_pools_no_lost_transaction(self):
+        stock = sqlalchemy.create_engine("sqlite:///file:shop?vfs=pagefold&uri=true")
+        with stock.connect() as first:
+            first.exec_driver_sql("INSERT INTO log SELECT n FROM stock")
+            self.assertTrue(shop.rival(wait_ms=shop.PATIENT))
+            self.assertRaises(sqlalchemy.exc.OperationalError, first.commit)
+        with stock.begin() as second:
+            second.exec_driver_sql("INSERT INTO log SELECT n FROM stock")
+        self.assertEqual(column("SELECT * FROM log"), [50])
+
+
 if __name__ == "__main__":
     unittest.main()
