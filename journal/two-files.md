@@ -23,6 +23,8 @@ SQLite then still writes every file before any second phase, and the main databa
 and nothing else makes SQLite drop its cache. An attached database doesn't wait, because the main one would have committed before it.
 The first version asked again at the second phase whether another Pagefold database was written, and took its own closed journal for a yes. Random transactions showed that.
 
+A crash needs the super-journal, so Pagefold's file [now leaves those settings](bugs/unsynced-commit-is-saved-by-half.md). The wait remains for a local file with `synchronous=OFF`.
+
 ## After a crash
 
 The local file has committed once a file on this machine is gone. Ours has committed once a majority has it. A process can die between the two, in whatever order they come.

@@ -13,4 +13,4 @@ call already, before the second file was written.
 
 **Cost.** Only with such a build and an attached file: transactions go by pages, and large ones hold up other writers. Not measured.
 
-**Still open.** A file that is attached after the transaction has written pages comes too late (`client/late_attach_makes_conflict_io_error`, which is expected to fail). No fix was tried for that.
+**A file that was attached after the transaction had written pages** came too late for that. The next write now takes the lock as it starts, and is busy if it can't (`client/late_attach_makes_conflict_io_error`, which fails without this).

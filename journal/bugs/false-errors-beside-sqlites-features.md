@@ -11,8 +11,10 @@
 
 ## Still open
 
-- Nothing tells where a coroutine's own stack ends, so it still needs the room that the manual names.
+- Nothing tells where a coroutine's own stack ends, so it still needs the room that the manual names (`programs/small_coroutine_crashes`). To lend every coroutine a stack would take the callbacks of Ruby's fibers off the one that its collector scans. That was not tried.
 - `client/debug_build_aborts_as_tracing_starts` and `_stops`: SQLite's assertion comes before any hook, the profile callback included. Only never timing a statement would avoid it, and then no end would be heard.
 - `operator/outage_gives_no_such_table`: SQLite ignores any failure but a lack of memory as it checks whether its schema is stale. From the file that check looks like any other, and the parser is still using the schema. No cure was built.
-- In an outage, `stat` under `run` waits without limit. Any error would be [taken for a missing file](../listed-files.md).
-- There was no time for `client/open_insert_fails_next_statement`, `late_attach_makes_conflict_io_error`, `profile_query_is_io_error`, `retraced_returning_holds_up_writers`, `outcome_stays_unknown` and `outcomes/write_after_check_is_called_read_only`.
+- In an outage, `stat` under `run` waits without limit. Any error would be [taken for a missing file](../listed-files.md) (`programs/look_waits_without_limit`).
+- An extension of protocol version 2 [can't be told from a script](../one-release-back.md#refusing-old-clients) (`loops/client_with_no_version_is_served`).
+- A `COMMIT` that starts unheard [can't ask whether a database is still empty](../two-files.md#an-empty-database) (`loops/commit_beside_empty_database_is_refused`). No cure was tried.
+- There was no time for `client/retraced_returning_holds_up_writers` and `outcome_stays_unknown`.

@@ -8,8 +8,14 @@
 | A loop was busy for a page that only an earlier query had read. | SQLite may keep its cache between two reads of one version, so the read set was kept too. | A connection that may write empties that cache as each transaction ends. If the cache's size confirms that, the read set starts empty. |
 | Under `writers=one`, a job that committed in batches was busy with no other writer. So was the lock's holder at `page_count`. | Its file stayed padded under the lock, so its new pages were renumbered. | SQLite is given the true length as the lock is granted. |
 
-**A trap.** FTS5 keeps its structure from one transaction to the next for as long as `data_version` stays, so there the old read set is needed. Only what a connection has read up to its last run of that pragma is kept
-(`loops/loop_is_busy_for_earlier_search` shows what that still costs). To make the file seem changed would reset FTS5, but would also restart a backup in steps after each query.
+**A trap.** FTS5 keeps its structure from one transaction to the next for as long as `data_version` stays, so there the old read set is needed. Only what a connection has read up to its last run of that pragma is kept, and that still made a loop busy
+(`loops/loop_is_busy_for_earlier_search`). To make the file seem changed would reset FTS5, but would also restart a backup in steps after each query.
+
+The pragma's answer is a sum, though, and one of its terms is the b-tree's own. The extension now adds one to that after a search, so FTS5 forgets, no backup notices, and no reads are kept. Each search then reads the structure again.
+`loops/loop_after_search_keeps_index_sound` fails without this, and checks the index, a backup and the pragma. An application's own question keeps no reads either.
+
+**That is not done once the application has asked too** (`loops/loop_is_busy_for_watched_search`). One that searches again whenever the number has changed would never stop. To show it and FTS5 different numbers
+would need every run of the pragma to be heard: after one that was not, FTS5 could meet an old number again, and write by a stale structure.
 
 SQLite gives one size for all of a connection's caches, so at first one with `temp` open kept its reads too. It is now enough that the size falls (`loops/loop_beside_temp_is_busy_for_earlier_query`). Its other caches are emptied as well.
 `a_lone_write_that_changes_nothing_here_is_checked_before_a_local_file_commits` had got its busy error from this very bug, so its cursor now reads the row that changes.

@@ -216,6 +216,8 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     let (recovery, Some(host)) = (database.hear(event, statement), database.host) else { return };
     let is_applications = event == Event::Start && DEPTH.get() == 1;
     let recovery = recovery.or_else(|| is_applications.then(|| database.stop_if_lock_is_lost(statement))?);
+    let recovery =
+        recovery.or_else(|| is_applications.then(|| database.stop_if_lock_is_refused(statement))?);
     drop(database);
     apply_pragmas(cell);
     let idle = IdleFile { database: cell, host };
@@ -237,6 +239,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
             lower_exclusive_lock(cell, &host, statement);
             release_leftover(cell, &host, statement);
             look_at_journals(cell, &host, statement);
+            ask_for_super_journal(cell, &host, statement);
             end_cookie_skew(cell, event, statement);
         }
         None if event != Event::Row
@@ -337,6 +340,25 @@ fn look_at_journals(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) {
         let have_journals = host.earlier_files().all(|file| file.is_off_after("") == Some(false));
         cell.try_lock().iter_mut().for_each(|database| database.earlier_files_have_journals = have_journals);
     }
+}
+
+/// Undoes `synchronous=OFF` and `journal_mode=MEMORY` beside a local file. They gain nothing here, and would keep SQLite from
+/// making the super-journal by which that file follows the cluster after a crash. Neither can be changed inside a transaction.
+fn ask_for_super_journal(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) -> Option<()> {
+    let is_due = host.autocommit() && cell.try_lock().ok()?.forgoes_super_journal
+        || ended.has_verb(&["attach"])
+        || ["synchronous", "journal_mode"].iter().any(|it| ended.is_pragma(it));
+    let own = (is_due && is_applications_statement()).then(|| host.schema())??;
+    let is_wanted = own.is_writable_file()
+        && host.schemas().next().is_some_and(|main| main.is_shared_file())
+        && host.others().any(|it| it.is_local_file() && it.is_writable_file());
+    let is_unsynced = || host.pragma_number("synchronous") == Some(0);
+    let is_in_memory_after = |change| own.has_journal_mode_after(change, c"memory") == Some(true);
+    let forgoes = is_wanted
+        && (is_unsynced() && (!host.autocommit() || host.set_pragma("synchronous = NORMAL") != ffi::OK)
+            || is_in_memory_after("") && (!host.autocommit() || is_in_memory_after(" = DELETE")));
+    cell.try_lock().ok()?.forgoes_super_journal = forgoes;
+    Some(())
 }
 
 /// Sees to it that the file's snapshot does not outlast a statement that has ended, unless a cursor holds it.

@@ -18,7 +18,7 @@ use crate::database::Database;
 use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
-use crate::{exclusive, ffi, file, running, trace, tripwire, values};
+use crate::{exclusive, ffi, file, internals, running, trace, tripwire, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
@@ -223,6 +223,12 @@ impl Host {
         unsafe { self.api.db_release_memory(self.db()) };
     }
 
+    /// Has its modules forget what they keep for as long as `data_version` stays. False if that can't be done.
+    pub fn change_data_version(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        self.index() == Some(0) && unsafe { internals::change_data_version(self.api, self.db()) }
+    }
+
     /// Whether the transaction has broken a foreign key and not yet mended it.
     pub fn has_violations(&self) -> bool {
         self.status(ffi::DBSTATUS_DEFERRED_FKS) != 0
@@ -306,9 +312,7 @@ impl Host {
 
     /// Whether it has another file that it may write, be that Pagefold's or a local one.
     pub fn has_other_writable_file(&self) -> bool {
-        // SAFETY: the connection is open, and has that database.
-        let is_writable = |it: &Schema<'_>| unsafe { self.api.db_readonly(self.db(), it.name.as_ptr()) } == 0;
-        self.others().any(|other| other.is_shared_file() && !other.path().is_empty() && is_writable(&other))
+        self.others().any(|other| other.is_writable_file())
     }
 
     /// This file's database. There is none under a VFS shim, since SQLite knows only the shim's file.
@@ -821,6 +825,13 @@ impl<'a> Schema<'a> {
         self.is_pagefold() || self.is_local_file()
     }
 
+    /// Whether it is such a file, that outlasts the connection and may be written.
+    pub fn is_writable_file(&self) -> bool {
+        // SAFETY: the connection is open, and has this database.
+        let is_writable = || unsafe { self.host.api.db_readonly(self.host.db(), self.name.as_ptr()) } == 0;
+        self.is_shared_file() && !self.path().is_empty() && is_writable()
+    }
+
     /// A temporary database has none.
     fn path(&self) -> &[u8] {
         // SAFETY: the name lasts until its database is detached.
@@ -853,13 +864,18 @@ impl<'a> Schema<'a> {
 
     /// Runs `PRAGMA journal_mode` with this ending, and says whether the mode is then `OFF`.
     pub fn is_off_after(&self, change: &str) -> Option<bool> {
+        self.has_journal_mode_after(change, c"off")
+    }
+
+    /// The same for any mode.
+    pub fn has_journal_mode_after(&self, change: &str, mode: &CStr) -> Option<bool> {
         let name = self.name().to_string_lossy().replace('"', "\"\"");
         let sql = format!("PRAGMA \"{name}\".journal_mode{change}");
         // SAFETY: the connection is open, and the statement is ours alone.
-        let mode = self.host.with_prepared(sql.as_bytes(), |it| unsafe {
-            (it.api.step(it.raw) == ffi::ROW).then(|| optional(it.api.column_text(it.raw, 0)) == Some(c"off"))
+        let has_it = self.host.with_prepared(sql.as_bytes(), |it| unsafe {
+            (it.api.step(it.raw) == ffi::ROW).then(|| optional(it.api.column_text(it.raw, 0)) == Some(mode))
         });
-        mode.flatten()
+        has_it.flatten()
     }
 
     /// Whether it is in a write transaction, which need not have changed anything.

@@ -1124,14 +1124,15 @@ def a_commit_that_fails_after_a_local_file_was_written_saves_neither():
 
 
 def a_commit_with_no_super_journal_is_not_saved_by_half():
-    """These settings of Pagefold's file alone keep SQLite from making one."""
+    """The first three would keep SQLite from making one, if Pagefold's file kept them. The last does."""
     settings = "synchronous = OFF", "journal_mode = MEMORY", "journal_mode = OFF"
+    settings = [f"main.{it}" for it in settings] + ["aux.synchronous = OFF"]
     works, faults = (("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")), (None, lambda: cases.DENIED, Fault.CONFLICT)
     for setting, (begin, commit), fault, query in itertools.product(settings, works, faults, (cases.NOTHING, OPEN_QUERY)):
         name, usual = new_database(LOG), resource.getrlimit(resource.RLIMIT_FSIZE)
         with closing(local(name)), closing(connect(name, cases.VICTIM)) as db, closing(connect(name, "other")) as other:
             work = begin, ADD, "INSERT INTO outbox VALUES (zeroblob(200000))", commit
-            assert failure_of(db, f"ATTACH './{name}.db' AS aux", f"PRAGMA main.{setting}", *work, *work[:-1]) == 0
+            assert failure_of(db, f"ATTACH './{name}.db' AS aux", f"PRAGMA {setting}", *work, *work[:-1]) == 0
             with closing(db.execute(query)):
                 cases.proxy.arm(fault, 0) if fault else resource.setrlimit(resource.RLIMIT_FSIZE, (300000, usual[1]))
                 code = failure_of(db, commit)
@@ -1147,7 +1148,7 @@ def a_commit_with_no_super_journal_is_not_saved_by_half():
             assert failure_of(other, FIRST_HALF) == 0 and cases.succeeds_soon(db, HALVES), case
             assert (added(db), db.execute(HALVES).fetchall()) == (1, [(1, 0)]), case
             assert failure_of(db, *work) == 0 and saved_in_both(name) == (2, 2), case
-            if setting != "journal_mode = OFF":
+            if setting != "main.journal_mode = OFF":
                 # One that is only opened for writing is no second database.
                 idle = f"ATTACH '{uri(new_database(LOG))}' AS idle", "PRAGMA idle.synchronous = OFF"
                 assert failure_of(db, *idle, "BEGIN IMMEDIATE", *work[1:-1], "COMMIT") == 0, case

@@ -91,19 +91,42 @@ fn a_backup_never_copies_a_padded_file_and_works_when_it_is_retried() {
 }
 
 #[test]
+#[allow(unsafe_code)]
 fn a_padded_file_is_neither_serialized_nor_measured() {
     let pagefold = bank(LONG_LEASE);
     let (mut db, other) = (pagefold.open("db"), pagefold.open("db"));
     read_like_a_writer(&db, &other);
+    let assert_refused = |db: &mut Connection| {
+        assert!(db.serialize(MAIN_DB).is_err());
+        for pragma in ["PRAGMA page_count", "PRAGMA freelist_count"] {
+            assert!(db.execute_batch(pragma).unwrap_err().to_string().contains("try again"));
+            assert_eq!(code(db.execute_batch(pragma)), SQLITE_BUSY);
+        }
+    };
+    // An open backup keeps a transaction that has only read from losing its padding.
+    let mut copy = connect(":memory:").unwrap();
+    // SAFETY: it is dropped before `db`, and does not close it.
+    let source = unsafe { Connection::from_handle(db.handle()) }.unwrap();
+    let backup = Backup::new(&source, &mut copy).unwrap();
+    assert_refused(&mut db);
+    drop(backup);
     db.run("INSERT INTO letters(body) VALUES ('')");
-    assert!(db.serialize(MAIN_DB).is_err());
-    for pragma in ["PRAGMA page_count", "PRAGMA freelist_count"] {
-        assert!(db.execute_batch(pragma).unwrap_err().to_string().contains("try again"));
-        assert_eq!(code(db.execute_batch(pragma)), SQLITE_BUSY);
-    }
+    assert_refused(&mut db);
     db.run("ROLLBACK; BEGIN; SELECT sum(balance) FROM accounts");
     let pages = pagefold.open("db").number("PRAGMA page_count");
     assert_eq!(db.serialize(MAIN_DB).unwrap().len() as i64, 4096 * pages);
+}
+
+#[test]
+fn a_transaction_that_has_only_read_is_serialized_without_its_padding() {
+    let pagefold = bank(LONG_LEASE);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    other.run("CREATE TABLE gone AS SELECT zeroblob(100000); DROP TABLE gone");
+    read_like_a_writer(&db, &other);
+    let images = [db, pagefold.open("db")].map(|mut it| it.serialize(MAIN_DB).unwrap().to_vec());
+    // Each connection has a change counter of its own, which the header has twice.
+    let [ours, exact] = images.map(|it| [&it[..24], &it[28..92], &it[96..]].concat());
+    assert!(ours == exact);
 }
 
 #[test]

@@ -16,6 +16,9 @@ const NO_JOURNAL: &str = "journal_mode is OFF for this attached database, so a f
 const HALF_SAVED: &str =
     "the commit has failed, but a local file in WAL mode or with no journal has saved its part";
 
+const NO_SUPER_JOURNAL: &str = "with synchronous=OFF or journal_mode=MEMORY a crash could save this database without the local \
+    file; nothing was saved, so attach that file before the transaction begins";
+
 const NOT_KEPT_OPEN: &str = "the transaction has been rolled back, since it could not be kept open safely";
 
 /// A busy handler that goes on asking for a commit that has lost is stopped after this long.
@@ -98,7 +101,7 @@ impl Database {
     /// SQLite has written all that it has, for a commit or for a rollback. If there is a super-journal, `waits` puts the
     /// commit off until its deletion, if it can.
     ///
-    /// SQLite makes none if this file has `synchronous=OFF`, or no journal of its own. It then writes all files, and goes
+    /// SQLite makes none if the only local file has `synchronous=OFF`. It then writes all files, and goes
     /// through their second phases in order. So the main database can wait for its own, which is the first.
     pub fn sync(&mut self, waits: Option<impl FnOnce() -> bool>) -> Result<(), Failure> {
         let Some(header) = self.machine.sync()? else { return Ok(()) };
@@ -109,6 +112,14 @@ impl Database {
             return Ok(());
         }
         let can_follow = |it: Schema<'_>| it.is_local_file() && it.is_writing() && it.can_be_undone();
+        if self.forgoes_super_journal
+            && waits.is_none()
+            && self
+                .host
+                .is_some_and(|host| host.others().any(can_follow) && host.others().all(|it| !is_saved(it)))
+        {
+            return Err(self.note_unsaved(Failure::new(ffi::ERROR, NO_SUPER_JOURNAL)));
+        }
         // One that is known to fail does so now, while its transaction can stay open.
         if self.host.is_some_and(|host| host.others().any(can_follow))
             && self.machine.check().is_ok()
@@ -128,7 +139,6 @@ impl Database {
         }
         self.commit(header).map_err(|failure| {
             // A retry would write the local file twice.
-            let is_saved = |it: Schema<'_>| it.is_writing() && !it.can_be_undone();
             let failure = match behind
                 .or(self.host.filter(Host::forbids_busy_sync))
                 .filter(|_| failure.code == ffi::BUSY)
@@ -154,7 +164,6 @@ impl Database {
         let (Some(header), Some(host)) = (self.machine.sync()?, self.host) else {
             return Err(Failure::new(ffi::IOERR_WRITE, NOT_KEPT_OPEN));
         };
-        let is_saved = |it: Schema<'_>| it.is_local_file() && it.is_writing() && !it.can_be_undone();
         let is_half_saved = host.others().any(is_saved);
         if is_half_saved {
             self.connection.owe_commit();
@@ -339,6 +348,11 @@ impl Database {
             self.host.is_some_and(|host| host.schemas().next().is_some_and(|main| !main.is_this_file()));
         self.may_lack_journal |= attached || "off".starts_with(mode);
     }
+}
+
+/// Whether it is a local file whose part of the commit nothing can undo.
+fn is_saved(schema: Schema<'_>) -> bool {
+    schema.is_local_file() && schema.is_writing() && !schema.can_be_undone()
 }
 
 /// Whether this commit has had no journal, and so may hold half of a statement.

@@ -6,6 +6,7 @@ use pagefold_callbacks::{During, Failure, HostView, Recovery, StatementView};
 use pagefold_client::Error;
 
 use super::Database;
+use crate::ffi;
 use crate::file::{Contents, is_applications_statement};
 use crate::host::{Host, Statement};
 use crate::locking::Named;
@@ -55,6 +56,20 @@ impl Database {
         self.stop(statement, error)
     }
 
+    /// Takes the lock for a transaction that has written pages, and only then attached a file. SQLite will not ask for it again,
+    /// and a build with assertions can't be told of a conflict at the commit.
+    pub fn stop_if_lock_is_refused(&mut self, statement: Statement<'_>) -> Option<Recovery> {
+        let host = self.host.filter(|_| self.machine.is_above(ffi::LOCK_RESERVED))?;
+        let is_due = statement.writes()
+            && !host.autocommit()
+            && !self.connection.has_reservation()
+            && self.machine.check().is_ok()
+            && host.may_forbid_busy_sync()
+            && host.has_other_writable_file();
+        let error = is_due.then(|| self.connection.make_exclusive(true, &mut self.waiter))?.err()?;
+        self.stop(statement, error)
+    }
+
     /// Makes a statement busy for a conflict that SQLite may have hidden as it was prepared. Says whether it has.
     pub(super) fn stop_if_untold(&mut self, host: &Host, statement: Statement<'_>) -> bool {
         let is_due = is_applications_statement()
@@ -79,7 +94,7 @@ impl Database {
     }
 
     /// Has a statement that is starting fail and do nothing, if that can be done.
-    fn make_fail(&mut self, host: &Host, statement: Statement<'_>, failure: Failure) -> bool {
+    pub(super) fn make_fail(&mut self, host: &Host, statement: Statement<'_>, failure: Failure) -> bool {
         let fails = host.is_heard() && statement.set_failure(Some(failure.code));
         if fails {
             self.failing = Some(statement.id());

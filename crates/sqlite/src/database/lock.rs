@@ -3,7 +3,7 @@
 use std::ffi::c_int;
 use std::time::Instant;
 
-use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
+use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
 use pagefold_client::{Error, Purpose, Statements, Writers, process_id};
 use pagefold_format::header;
 
@@ -105,6 +105,7 @@ impl Database {
         if self.named() == Named::Yielding {
             self.connection.renew_lock_until(Some(Instant::now() + LONGEST_RENEWAL));
         }
+        self.insist_if_locked();
         self.mailbox.set_padded(self.connection.is_padded());
         let writer = self.host.as_ref().filter(|_| purpose != Purpose::Read);
         let second_run = || writer.and_then(|it| self.machine.second_run(it).filter(|_| !it.has_own_trace()));
@@ -150,13 +151,27 @@ impl Database {
 
     /// What the transaction has asked for. A blob or a backup that comes after its end is not heard to start.
     pub(super) fn named(&self) -> Named {
-        let is_open = |host: Host| !host.autocommit() || host.running().any(Statement::begins);
-        if self.host.is_some_and(is_open) { self.named } else { Named::Nothing }
+        if self.is_in_transaction() { self.named } else { Named::Nothing }
+    }
+
+    fn is_in_transaction(&self) -> bool {
+        self.host.is_some_and(|host| !host.autocommit() || host.running().any(Statement::begins))
     }
 
     /// Whether the transaction has to take the lock, because neither the application nor we would run it again.
     fn must_not_lose(&self, host: &Host) -> bool {
         self.named().must_not_lose() && !self.rerun.is_in_prospect(host, self.machine.stepping())
+    }
+
+    /// A transaction that counts on the lock is told if it loses that. One that yields it, and a lone statement, go on.
+    fn insist_if_locked(&mut self) {
+        if self.named.must_not_lose()
+            && self.named != Named::Yielding
+            && self.connection.has_reservation()
+            && self.is_in_transaction()
+        {
+            self.connection.insist_on_lock();
+        }
     }
 
     /// Whether SQLite could take a padded file's length or free list for the true ones, where that can't be refused. A
@@ -263,6 +278,7 @@ impl Database {
         self.machine.check()?;
         self.connection.renew_lock_until(None);
         let taken = self.connection.make_exclusive(false, &mut self.waiter);
+        self.insist_if_locked();
         self.mailbox.set_padded(self.connection.is_padded());
         taken
     }
@@ -292,7 +308,7 @@ impl Database {
             match needs_lock {
                 true => self.connection.check_room()?,
                 false if is_asked_for => self.connection.insist_on_lock(),
-                false => {}
+                false => self.insist_if_locked(),
             }
         } else if !self.connection.is_padded() && self.connection.can_refit() {
             // Only a commit that directly follows its snapshot lets the cursor beside it go on to another write.
@@ -303,11 +319,18 @@ impl Database {
     }
 
     /// A real write may be starting. If a check has opened the file for writing already, SQLite asks for no lock, so this does.
-    pub(super) fn follow_check(&mut self) {
+    pub(super) fn follow_check(&mut self, starting: Option<Statement<'_>>) {
         if std::mem::take(&mut self.is_only_checking)
             && let Err(error) = self.become_writer()
         {
-            // So the statement comes to the file for its first page, and is busy there. But a cursor might hold all of them.
+            // As at `xLock`, only the statement fails, and the next one asks again.
+            if let (Error::Busy(_), Some((host, statement))) = (&error, self.host.zip(starting))
+                && self.make_fail(&host, statement, Failure::of(&error, During::Commit))
+            {
+                self.is_only_checking = true;
+                return;
+            }
+            // Otherwise it comes to the file for its first page, and is busy there. But a cursor might hold all of them.
             self.host.inspect(Host::release_memory);
             let is_cursor = |it: Statement<'_>| it.is_waiting_query() && !it.looks_like_a_modules();
             match self.host.is_some_and(|host| host.running().any(is_cursor)) {
@@ -390,7 +413,12 @@ impl Database {
         if level == ffi::LOCK_NONE {
             let may_have_asked =
                 std::mem::take(&mut self.may_have_asked_version) || !host.is_some_and(|it| it.is_heard());
-            if self.may_keep_by_version && may_have_asked {
+            let has_modules_forget = || {
+                has_emptied_cache
+                    && !self.is_version_watched
+                    && host.is_some_and(|it| it.change_data_version())
+            };
+            if self.may_keep_by_version && may_have_asked && !has_modules_forget() {
                 self.connection.keep_reads();
             } else if has_emptied_cache {
                 self.connection.forget_reads();

@@ -60,8 +60,12 @@ pub struct Database {
     pub may_have_measure: bool,
     /// Whether `data_version` has been asked for. A full-text index keeps what it has read for as long as that stays the same.
     pub may_keep_by_version: bool,
-    /// Whether that pragma may have run on this snapshot.
+    /// Whether a module may have run that pragma on this snapshot.
     may_have_asked_version: bool,
+    /// Whether the application has ever run it, and so would take a change of ours for a commit.
+    is_version_watched: bool,
+    /// Whether a local file has been attached, and a setting of this one that keeps SQLite from making a super-journal is still on.
+    pub forgoes_super_journal: bool,
     /// Whether the tripwire has found a step unheard, and could not mend that.
     has_missed_step: bool,
     /// Whether the last failure came as SQLite loaded the schema or the statistics, where it may ignore one.
@@ -152,6 +156,8 @@ impl Database {
             may_have_measure: false,
             may_keep_by_version: false,
             may_have_asked_version: false,
+            is_version_watched: false,
+            forgoes_super_journal: false,
             has_missed_step: false,
             may_be_untold: false,
             hearing: Hearing::default(),

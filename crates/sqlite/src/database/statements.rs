@@ -47,7 +47,7 @@ impl Database {
         {
             self.leftover.note_unheard_spell(&host);
         }
-        self.follow_check();
+        self.follow_check(None);
         (self.may_reach_sequences, self.may_have_asked_version) = (true, true);
         self.connection.set_hides_sequences(false);
         if self.may_be_held_exclusively() && !self.machine.is_writing() {
@@ -167,10 +167,12 @@ impl Database {
         }
         let is_start = matches!(event, Event::Start | Event::NestedStart);
         if self.is_only_checking && is_start && statement.writes() && !host.is_checking_index() {
-            self.follow_check();
+            self.follow_check((event == Event::Start).then_some(statement));
         }
-        self.may_have_asked_version |=
-            is_start && self.may_keep_by_version && statement.is_pragma("data_version");
+        if is_start && self.may_keep_by_version && statement.is_pragma("data_version") {
+            self.may_have_asked_version |= event == Event::NestedStart || statement.looks_like_a_modules();
+            self.is_version_watched |= !statement.looks_like_a_modules();
+        }
         self.backoff.hear(event, statement);
         self.costs.hear(event, statement, &mut self.connection);
         self.watch_for_sequences(event, statement);

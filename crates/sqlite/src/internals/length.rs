@@ -1,6 +1,6 @@
-//! Telling SQLite of another length and free list, in a transaction that has only read.
+//! Telling SQLite of another length and free list, in a transaction that has only read, or of another `data_version`.
 //!
-//! It learns both from page 1 as the transaction begins, and never asks again. Until the first write it keeps the length in
+//! It learns the first two from page 1 as the transaction begins, and never asks again. Until the first write it keeps the length in
 //! three places: its copy of that page, the b-tree and the pager. The free list is only in the page.
 //!
 //! Nothing is written unless every field here has the value that it should have.
@@ -10,8 +10,10 @@ use std::ffi::c_void;
 use pagefold_format::Shape;
 use pagefold_format::header::{self, Header};
 
-use super::{Pager, structs};
+use super::{Internals, Layout, Pager, structs};
+use crate::api::Api;
 use crate::ffi;
+use crate::query::Scratch;
 
 /// `Btree`.
 #[repr(C)]
@@ -21,6 +23,31 @@ struct Handle {
     _flags_and_entries: [u32; 2],
     /// How many backups are reading it. They have their own copies of the length and the free list.
     backups: i32,
+    /// It is added to the pager's count, for `PRAGMA data_version`.
+    data_version: u32,
+}
+
+/// The connection must be of a SQLite that has a layout, which proves the way here.
+unsafe fn main_handle(db: *mut ffi::Db) -> *mut Handle {
+    // SAFETY: the caller's promise.
+    unsafe { (*(*db.cast::<structs::Connection>()).databases).btree.cast::<Handle>().cast_mut() }
+}
+
+/// Whether that field is where it is declared. A commit takes one off it, to hide the pager's step.
+pub(super) fn has_data_version(scratch: &Scratch, _: &Layout) -> bool {
+    // SAFETY: there is a layout, and a handle has two pointers after the field.
+    let read = || unsafe { (*main_handle(scratch.raw())).data_version };
+    let before = read();
+    scratch.execute(c"PRAGMA user_version = 1").is_some() && read() == before.wrapping_sub(1)
+}
+
+/// Has `PRAGMA main.data_version` give a new answer, with no effect on the cache or a backup. Says whether it has.
+///
+/// The caller must hold the connection's mutex.
+pub unsafe fn change_data_version(api: Api, db: *mut ffi::Db) -> bool {
+    // SAFETY: the field has been proved. A connection that is closing may have no handle.
+    let handle = Internals::of(api).has_data_version.then(|| unsafe { main_handle(db).as_mut() }).flatten();
+    handle.map(|it| it.data_version = it.data_version.wrapping_add(1)).is_some()
 }
 
 /// `BtShared`.
@@ -54,7 +81,7 @@ impl Pager {
         // only once the fields beside it have been found right.
         unsafe {
             let main = (*db.cast::<structs::Connection>()).databases;
-            let handle = (*main).btree.cast::<Handle>();
+            let handle = main_handle(db);
             if (*handle).connection != db || (*handle).backups != 0 || !self.is_reading(from.page_count) {
                 return false;
             }

@@ -7,7 +7,7 @@
 //!   megabyte of a blob.
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
 //! - A file's `journal_mode` and the lock that SQLite takes it to have, from inside a call to that file (`pager`).
-//! - A setter for the length of a file that is being read (`length`).
+//! - A setter for the length of a file that is being read, and for its `data_version` (`length`).
 //! - Whether a connection has an update hook or a progress handler (`hooks`), or a pre-update hook (`preupdate`).
 //! - How many of its statements are running (`activity`), without a look at each that is prepared.
 //! - A getter for a connection's trace callback (`trace_hook`).
@@ -44,6 +44,7 @@ use std::sync::OnceLock;
 use pagefold_client::Obstacle;
 
 pub use self::counters::Counters;
+pub use self::length::change_data_version;
 pub use self::pager::Pager;
 pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
@@ -85,6 +86,7 @@ pub struct Internals {
     trace_hook: OnceLock<Option<trace_hook::Place>>,
     interruption: Option<interruption::Place>,
     violations: OnceLock<Option<violations::Place>>,
+    has_data_version: bool,
     is_certified: bool,
     /// The next copy in this process. The list takes no lock to read, so a fork can't leave one held.
     next: OnceLock<Box<Self>>,
@@ -273,6 +275,10 @@ impl Internals {
             trace_hook: scratch.as_ref().map_or_else(OnceLock::new, |it| trace_hook::Place::find(it).into()),
             interruption: scratch.as_ref().and_then(interruption::Place::find),
             violations: OnceLock::new(),
+            has_data_version: scratch
+                .as_ref()
+                .zip(layout.as_ref())
+                .is_some_and(|(it, layout)| length::has_data_version(it, layout)),
             layout,
             is_certified,
             next: OnceLock::new(),

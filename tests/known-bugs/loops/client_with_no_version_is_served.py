@@ -1,0 +1,21 @@
+#!/usr/bin/python3
+"""An extension of protocol version 2 is not told to upgrade. This sends what it would, to open a database.
+
+Cause: it names no version, and such a client is answered as version 4. The control names version 3, and is refused.
+"""
+
+import socket
+import struct
+
+from lib import CONTROL, serve, verdict
+
+HELLO = b"\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x03"
+OPEN = b"\x03\x00\x04shop\x01\x00"
+with socket.create_connection(("127.0.0.1", serve().port), timeout=60) as link, link.makefile("rb") as stream:
+    link.sendall(b"pagefold\x02" + HELLO * CONTROL + struct.pack("<II", len(OPEN), 1) + OPEN)
+    stream.read(9)
+    request = 0
+    while request != 1:
+        length, request = struct.unpack("<II", stream.read(8))
+        answer = stream.read(length)
+verdict(b"upgrade" not in answer, f"the answer was {answer!r}")
