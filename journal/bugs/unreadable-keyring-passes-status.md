@@ -8,7 +8,7 @@
 
 **Fix.** It counts as a change that makes no sense: it is logged, and `status` fails until the file can be used. The same is logged for a certificate.
 
-**Not chosen.** Refusing every token would let a full table of descriptors, or a slow copy, end every tenant's transactions.
+**Not chosen.** Refusing every token would let a full table of descriptors, or a slow copy, end every tenant's transactions. [A later fix](unreadable-keyring-takes-revoked-token.md) avoids both.
 
 **Test.** `tenants/unreadable_keyring_passes_status`.
 

@@ -58,6 +58,9 @@ pub enum BadToken {
     /// A trusted key has signed it, but a claim is missing or of the wrong type.
     #[error("the token's claims are not understood: {0}")]
     Claims(String),
+    /// The token may be good, and nobody can tell.
+    #[error("the server can't use its keyring's file, and takes no token until that is mended; see its log")]
+    NoKeyring,
 }
 
 /// The secret that makes tokens. It has neither `Debug` nor `Display`, so it cannot be logged by accident.
@@ -171,6 +174,7 @@ pub struct Keyring {
     /// The lines that [`revocation`] has made.
     revoked: HashSet<String>,
     is_outdated: bool,
+    is_void: bool,
 }
 
 /// What servers tell each other of their keyrings.
@@ -190,6 +194,11 @@ impl Keyring {
         self.is_outdated = true;
     }
 
+    /// Has it vouch for no more tokens, since that later one may revoke any.
+    pub fn set_void(&mut self) {
+        self.is_void = true;
+    }
+
     /// Its summary.
     pub fn summary(&self) -> KeyringSummary {
         let keys = self.keys.iter().map(|key| BASE64.encode(&key.0));
@@ -204,6 +213,9 @@ impl Keyring {
 
     /// What a token grants, if its time has begun. The caller holds its end against the clock, at every use.
     pub fn verify(&self, token: &str) -> Result<Grant, BadToken> {
+        if self.is_void {
+            return Err(BadToken::NoKeyring);
+        }
         let header = (token.len() <= MAX_TOKEN_BYTES).then(|| jsonwebtoken::decode_header(token).ok());
         let algorithm = header.flatten().ok_or(BadToken::Malformed)?.alg;
         let mut keys = self.keys.iter().filter_map(|key| key.decoding(algorithm)).peekable();
@@ -264,7 +276,7 @@ impl FromStr for Keyring {
                 keys.push(TrustedKey::from_pem(&std::mem::take(&mut pem)).ok_or(NO_PUBLIC)?);
             }
         }
-        if pem.is_empty() { Ok(Self { keys, revoked, is_outdated: false }) } else { Err(NO_PUBLIC) }
+        if pem.is_empty() { Ok(Self { keys, revoked, ..Self::default() }) } else { Err(NO_PUBLIC) }
     }
 }
 

@@ -1,7 +1,9 @@
 //! The files that guard a server. They are read again when they change, so rotation needs no restart.
 
 use std::ffi::OsString;
+use std::fs::Metadata;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,6 +15,8 @@ use pagefold_server::{Limits, Security};
 use tokio::sync::watch;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// For so many looks a file may be unusable, as while it is deleted, written again and given its owner.
+const LOOKS_OF_GRACE: u64 = 10;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
@@ -91,10 +95,13 @@ impl Options {
              and --token-keys (see docs/security.md), or --insecure if you trust the whole network"
         );
         let identity = self.tls_cert.clone().zip(self.tls_key.clone()).map(follow_identity);
-        let keyring = self
-            .token_keys
-            .clone()
-            .map(|file| follow([file], |[keys]| Ok(str::from_utf8(keys)?.parse()?), Keyring::set_outdated));
+        let keyring = self.token_keys.clone().map(|file| {
+            follow(
+                [file],
+                |[keys]| Ok(str::from_utf8(keys)?.parse()?),
+                [Keyring::set_outdated, Keyring::set_void],
+            )
+        });
         Ok(Security {
             identity: identity.transpose()?,
             keyring: keyring.transpose()?,
@@ -115,43 +122,71 @@ impl Options {
 
 /// A certificate and its key, now and after each change.
 pub fn follow_identity((certificates, key): (PathBuf, PathBuf)) -> anyhow::Result<watch::Receiver<Identity>> {
-    follow([certificates, key], |[certificates, key]| Ok(Identity::new(certificates, key)?), |_| ())
+    follow([certificates, key], |[certificates, key]| Ok(Identity::new(certificates, key)?), [|_| (); 2])
 }
 
-/// What some files say, now and after each change. A change that makes no sense or can't be read is logged and
-/// ignored, and the old value is marked as `outdated`.
+/// What some files say, now and after each change. A change that makes no sense or can't be read is logged, and the old
+/// value is marked as `outdated`. If that lasts, it is marked as `void`.
 fn follow<T: Send + Sync + 'static, const N: usize>(
     files: [PathBuf; N],
     parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
-    outdated: fn(&mut T),
+    [outdated, void]: [fn(&mut T); 2],
 ) -> anyhow::Result<watch::Receiver<T>> {
     let names = files.each_ref().map(|file| file.display().to_string()).join(" and ");
-    let read = move || -> std::io::Result<[Vec<u8>; N]> {
-        let contents = files.iter().map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
-        Ok(contents.try_into().expect("there is one for each file"))
-    };
-    let contents = read().with_context(|| format!("cannot read {names}"))?;
-    let (sender, receiver) = watch::channel(parse(&contents).with_context(|| format!("cannot use {names}"))?);
+    let first = Look::at(&files, None).with_context(|| format!("cannot read {names}"))?;
+    let (sender, receiver) =
+        watch::channel(parse(&first.contents).with_context(|| format!("cannot use {names}"))?);
     std::thread::spawn(move || {
-        let mut last = Some(contents);
+        let (mut taken, mut failures) = (first, 0_u64);
         while !sender.is_closed() {
             std::thread::sleep(LOOK_EVERY);
-            let now = read();
-            if now.as_ref().ok() == last.as_ref() {
-                continue;
-            }
-            last = now.as_ref().ok().cloned();
-            match now.map_err(anyhow::Error::from).and_then(|contents| parse(&contents)) {
-                Ok(value) => {
-                    sender.send_replace(value);
+            let taking = Look::at(&files, Some(&taken)).map_err(anyhow::Error::from).and_then(|look| {
+                if failures > 0 || look.contents != taken.contents {
+                    sender.send_replace(parse(&look.contents)?);
                     tracing::info!(files = names, "took up a change");
                 }
-                Err(error) => {
-                    sender.send_modify(outdated);
-                    tracing::error!(files = names, %error, "ignored a change; the old content stands")
+                Ok(look)
+            });
+            match (taking, failures) {
+                (Ok(look), _) => {
+                    (taken, failures) = (look, 0);
+                    continue;
                 }
+                (Err(error), 0) => {
+                    sender.send_modify(outdated);
+                    tracing::error!(files = names, %error, "ignored a change; the old content stands for now");
+                }
+                (Err(error), LOOKS_OF_GRACE) => {
+                    sender.send_modify(void);
+                    tracing::error!(files = names, %error, "still unusable; without its keyring a server takes no token");
+                }
+                (Err(_), _) => {}
             }
+            failures += 1;
         }
     });
     Ok(receiver)
+}
+
+/// What some files held.
+#[derive(Clone)]
+struct Look<const N: usize> {
+    /// What any change to one of them alters, from just before it was read.
+    stamps: [Option<(u64, u64, u64, i64, i64)>; N],
+    contents: [Vec<u8>; N],
+}
+
+impl<const N: usize> Look<N> {
+    /// Files that are untouched since `last` need not be readable. Or whoever fills the table of descriptors would shut
+    /// everybody out.
+    fn at(files: &[PathBuf; N], last: Option<&Self>) -> std::io::Result<Self> {
+        let stamp = |it: Metadata| (it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec());
+        let stamps = files.each_ref().map(|file| file.metadata().ok().map(stamp));
+        match files.iter().map(std::fs::read).collect::<Result<Vec<_>, _>>() {
+            Ok(all) => Ok(Self { stamps, contents: all.try_into().expect("there is one for each file") }),
+            Err(error) => {
+                last.filter(|it| it.stamps == stamps && !stamps.contains(&None)).cloned().ok_or(error)
+            }
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_access::tls::Identity;
-use pagefold_access::{Access, Grant, Keyring, Quota, Scope};
+use pagefold_access::{Access, BadToken, Grant, Keyring, Quota, Scope};
 use pagefold_format::{Label, Timestamp};
 use pagefold_history::Archive;
 use pagefold_protocol::{Name, Refusal, Token};
@@ -181,7 +181,12 @@ impl Authorization {
     fn verify(&mut self) {
         if let (Some(keyring), Some(token)) = (&mut self.keyring, &self.token) {
             self.expired = None;
-            self.grant = keyring.borrow_and_update().verify(&token.0).map(Arc::new).map_err(denied);
+            self.grant =
+                keyring.borrow_and_update().verify(&token.0).map(Arc::new).map_err(|why| match why {
+                    // To its clients this is an outage of one server, and their tokens are not to blame.
+                    BadToken::NoKeyring => Refusal::Ailing(why.to_string()),
+                    why => denied(why),
+                });
         }
     }
 }

@@ -115,15 +115,17 @@ fn keys_rotate_without_a_restart_and_a_removed_key_ends_open_connections() {
     eventually(|| server.command(&token, "list").is_ok());
     assert_eq!(old.number(COUNT), 1);
 
-    fs::write(&trusted, second).unwrap();
+    fs::write(&trusted, &second).unwrap();
     eventually(|| old.execute_batch("SELECT 1 FROM t WHERE 0").is_err());
     assert_eq!(server.open("ours/shop", &token).unwrap().number(COUNT), 1);
 
-    // The worst mistake to make: the secret in place of the public key. It is ignored, and not repeated.
+    // The worst mistake to make: the secret in place of the public key. It is not taken up, and not repeated.
     let secret = fs::read_to_string(server.keys.path("second")).unwrap();
     fs::write(&trusted, &secret).unwrap();
     let log = || fs::read_to_string(server.pagefold.path("log")).unwrap();
     eventually(|| log().contains("ignored a change"));
+    eventually(|| log().contains("still unusable"));
+    fs::write(&trusted, &second).unwrap();
     server.command(&token, "list").unwrap();
     assert!(!log().contains(secret.trim()) && !log().contains(&token));
 }
@@ -399,6 +401,47 @@ fn status_fails_while_a_change_to_the_keyring_has_not_been_taken_up() {
     eventually(|| server.command(&operator, "status").is_err_and(|why| why.contains("not well: keyring")));
     fs::write(&file, keys).unwrap();
     eventually(|| server.command(&operator, "status").is_ok());
+}
+
+#[test]
+fn a_server_that_cannot_read_its_keyring_takes_no_token_until_it_can() {
+    let server = Guarded::start();
+    let [stolen, good] = [(); 2].map(|()| server.keys.token("ours/*", "write"));
+    let open = |token: &str| server.open("ours/shop", token);
+    let [thiefs, ours] = [&stolen, &good].map(|token| open(token).unwrap());
+    ours.run("BEGIN; INSERT INTO t VALUES (2)");
+    let [file, next] = ["trusted", "next"].map(|name| server.keys.path(name));
+    fs::rename(&file, &next).unwrap();
+    server.command("", &format!("token revoke {stolen} --token-keys {}", next.display())).unwrap();
+
+    let info = || {
+        let mut command = server.pagefold.client(binary());
+        attempt(
+            command.args(["info", "ours/shop"]).env("PAGEFOLD_TOKEN", &stolen).env("PAGEFOLD_TIMEOUT", "2s"),
+        )
+    };
+    eventually(|| info().is_err_and(|why| why.contains("keyring's file")));
+    thread::scope(|scope| {
+        let theft = scope.spawn(move || thiefs.execute_batch("DELETE FROM t"));
+        thread::sleep(Duration::from_secs(1));
+        fs::rename(&next, &file).unwrap();
+        assert_eq!(code(theft.join().unwrap()), SQLITE_AUTH);
+    });
+    ours.run("COMMIT");
+    assert_eq!(open(&good).unwrap().number(COUNT), 2);
+}
+
+#[test]
+fn a_keyring_that_is_missing_for_a_moment_costs_no_connection() {
+    let server = Guarded::start();
+    let mut holder = Writers::connect(&server, &server.keys.token("ours/*", "write"));
+    let [file, next] = ["trusted", "next"].map(|name| server.keys.path(name));
+    let log = || fs::read_to_string(server.pagefold.path("log")).unwrap();
+    fs::rename(&file, &next).unwrap();
+    eventually(|| log().contains("ignored a change"));
+    fs::rename(&next, &file).unwrap();
+    eventually(|| log().contains("took up a change"));
+    holder.ask(lock()).unwrap();
 }
 
 #[test]

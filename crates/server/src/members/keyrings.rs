@@ -14,7 +14,7 @@ impl Members {
 
     /// A line for `status` if some server may take a token that was meant to be ended. This one has the `address`.
     pub fn trouble_with_keyrings(&self, all: &[Member], address: &str) -> Option<NodeStatus> {
-        const OUTDATED: &str = "can't use its keyring's file, and goes by an earlier one";
+        const OUTDATED: &str = "can't use its keyring's file";
         let own = self.keyring()?;
         let others = all.iter().filter(|it| it.address != address && !self.is_silent(it, STALE));
         let troubles = others.filter_map(|Member { address: other, keyring, version, .. }| match keyring {

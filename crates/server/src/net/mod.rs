@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use pagefold_access::tls;
 use pagefold_protocol::frame::{self, Decoder, FrameError};
-use pagefold_protocol::{Answer, ProtocolVersion, Response};
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response};
 use rustix::net::{RecvFlags, recv, sockopt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::OwnedReadHalf;
@@ -263,6 +263,10 @@ impl Inbox<'_> {
                 biased;
                 () = end_of_grant => self.client_session.expel(),
                 result = self.serve_requests() => return result,
+            }
+            // Its client would wait and go on, and not know that it has lost its locks and pins.
+            if let Some(Refusal::Ailing(why)) = self.client_session.authorization.denial() {
+                return Err(io::Error::other(why));
             }
             if !self.charge.set(&self.client_session.authorization.budget, CONNECTION_BYTES) {
                 return Err(no_room());
