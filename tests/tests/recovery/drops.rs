@@ -27,7 +27,8 @@ fn a_drop_under_load_frees_the_name_and_is_undone_with_every_commit() {
     assert!(complaint(&pagefold, &["undrop", "shop"]).contains("--replace"));
     pagefold.command(&["undrop", "shop", "--replace"]);
     record.check(&pagefold, "shop", "", &now());
-    pagefold.command(&["undrop", "shop", "--replace"]);
+    let advice = complaint(&pagefold, &["undrop", "shop", "--replace"]);
+    pagefold.command(&["undrop", "shop", "--replace", "--id", advice.split_whitespace().last().unwrap()]);
     pagefold.open("shop").run("SELECT * FROM other");
 
     // The pack store knows which of the two is dropped.

@@ -47,6 +47,24 @@ fn an_undrop_that_is_run_again_does_not_bring_back_what_it_has_replaced() {
 }
 
 #[test]
+fn an_undrop_that_is_run_again_after_it_has_succeeded_changes_nothing() {
+    for steps in [&["drop", "create"][..], &["drop", "create", "drop"]] {
+        let pagefold = Pagefold::serve();
+        pagefold.command(&["create", "shop"]);
+        steps.iter().for_each(|verb| _ = pagefold.command(&[verb, "shop"]));
+        pagefold.command(&["undrop", "shop", "--replace"]);
+        let real = id_of(&pagefold, "shop");
+        assert!(complaint(&pagefold, &["undrop", "shop", "--replace"]).contains("brought back already"));
+        assert_eq!(id_of(&pagefold, "shop"), real);
+
+        // It is another matter once it has been dropped again.
+        ["drop", "create"].iter().for_each(|verb| _ = pagefold.command(&[verb, "shop"]));
+        pagefold.command(&["undrop", "shop", "--replace"]);
+        assert_eq!(id_of(&pagefold, "shop"), real);
+    }
+}
+
+#[test]
 fn a_backup_fails_at_once_after_a_loss_of_the_commit_store() {
     let (mut pagefold, backup) = backed_up();
     lose_commit_store(&mut pagefold);

@@ -9,6 +9,8 @@ use crate::output;
 const REPLACEMENTS: usize = 5;
 /// By how many microseconds two sound clocks may differ.
 const SKEW: i64 = 5_000_000;
+/// For how many microseconds before a drop the log is searched for what followed it.
+const LOOK_BACK: u64 = 24 * 3600 * 1_000_000;
 
 /// Bring back a dropped database, with its history
 #[derive(clap::Args)]
@@ -18,7 +20,7 @@ pub struct Args {
     /// Which of that name, from `list --dropped` [default: the last to be dropped]
     #[arg(long)]
     id: Option<DatabaseId>,
-    /// If another database has the name now, drop that one, which can be undone too
+    /// If another database has the name now, drop that one, which --id can bring back in turn
     #[arg(long)]
     replace: bool,
 }
@@ -29,11 +31,7 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     output::warn(
         &down.iter().map(|(group, why)| format!("group {group} was not searched: {why}")).collect::<Vec<_>>(),
     );
-    let found = if id.is_none() { without_former_copies(&admin, found, &name)? } else { found };
-    let dropped = choose(&admin, found.clone(), &name, id)?;
-    if id.is_none() {
-        unless_another_was_meant(&admin, &found, &dropped)?;
-    }
+    let dropped = if id.is_some() { choose(&admin, found, &name, id)? } else { infer(&admin, found, &name)? };
     let mut replacements = if replace { REPLACEMENTS } else { 0 };
     while let Err(error) = admin.undrop(&dropped) {
         let is_taken = admin.info(name.as_str()).is_ok_and(|info| info.listing.id != dropped.listing.id);
@@ -49,15 +47,40 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     output::print(format!("Brought back {name}."))
 }
 
-/// A follower keeps a copy that has made way for a newer one as if it were dropped, though nobody has dropped that database.
-fn without_former_copies(
-    admin: &Admin,
-    mut all: Vec<DroppedDatabase>,
-    name: &Name,
-) -> Result<Vec<DroppedDatabase>> {
-    let Some(live) = admin.list_under(name.as_str())?.into_iter().find(|it| it.name == *name) else {
-        return Ok(all);
+/// The database that is meant if no id is given. This fails where a repeated command would mean another than it first did.
+fn infer(admin: &Admin, mut all: Vec<DroppedDatabase>, name: &Name) -> Result<DroppedDatabase> {
+    let live = admin.list_under(name.as_str())?.into_iter().find(|it| it.name == *name);
+    if let Some(live) = &live {
+        leave_out_former_copies(&mut all, live)?;
+    }
+    let last = choose(admin, all.clone(), name, None)?;
+    unless_another_was_meant(admin, &all, &last)?;
+    if let Some(live) = &live {
+        unless_brought_back(admin, live, &last)?;
+    }
+    Ok(last)
+}
+
+/// Fails if the database that has the name got it by an `undrop`.
+fn unless_brought_back(admin: &Admin, live: &Listing, last: &DroppedDatabase) -> Result<()> {
+    let Listing { name, id, .. } = live;
+    // That came after the last drop, but another server's clock may have dated it.
+    let since = Timestamp(last.at.0.saturating_sub(LOOK_BACK));
+    let is_its_undrop = |it: &Action| {
+        it.verb == "undrop" && it.detail == format!("id {id}") && !matches!(it.outcome, Outcome::Refused(_))
     };
+    ensure!(
+        *id == last.listing.id || !actions_on(admin, name, since)?.iter().any(is_its_undrop),
+        "{name} has been brought back already, so nothing was changed. To put the last dropped one of that name in its \
+         place, pass --replace --id {}",
+        last.listing.id
+    );
+    Ok(())
+}
+
+/// A follower keeps a copy that has made way for a newer one as if it were dropped, though nobody has dropped that database.
+fn leave_out_former_copies(all: &mut Vec<DroppedDatabase>, live: &Listing) -> Result<()> {
+    let name = &live.name;
     all.retain(|it| it.listing.name == *name);
     let count = all.len();
     all.retain(|it| it.listing.created != live.created || it.listing.id == live.id);
@@ -65,7 +88,7 @@ fn without_former_copies(
         count == 0 || !all.is_empty(),
         "{name} is not dropped; to put an earlier copy of it in its place, choose one with --id, from `pagefold list --dropped`"
     );
-    Ok(all)
+    Ok(())
 }
 
 /// What the cluster's log has of a name since a time, oldest first.
