@@ -323,6 +323,7 @@ impl PackStore for Cells {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::gauge::{CLOSED, note_successor};
 
     const PACK: &str = "0001000000000abc/1-1/0.pack";
 
@@ -358,5 +359,22 @@ mod tests {
         without_first.put_back(PACK, PACK.into()).await.unwrap();
         without_first.delete(PACK).await.unwrap();
         assert!(matches!(without_first.list("notes").await, Err(PackError::Unavailable(_))));
+    }
+
+    #[tokio::test]
+    async fn what_is_made_and_deleted_as_a_retirement_is_cancelled_leaves_no_copy() {
+        let folder = tempfile::tempdir().unwrap();
+        let [first, second] = ["first", "second"].map(|name| folder.path().join(name));
+        let locations = format!("{}\n{}", first.display(), second.display());
+        let [behind, informed] = [(); 2].map(|()| Cells::open(&locations, 1, Locator::default()).unwrap());
+        let cell = informed.cell(1).unwrap();
+        note_successor(cell, 0).await.unwrap();
+        cell.put(CLOSED, "0".into()).await.unwrap();
+        // As a server does for ten seconds after the cancel has listed the cell and opened it.
+        behind.put(PACK, "rows".into()).await.unwrap();
+        cell.delete(CLOSED).await.unwrap();
+        assert!(first.join(PACK).exists());
+        informed.delete(PACK).await.unwrap();
+        assert!(!first.join(PACK).exists());
     }
 }

@@ -1,5 +1,6 @@
 //! Histories that lie in other cells than their logs.
 
+use std::fs;
 use std::io::{self, Read};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
@@ -12,6 +13,7 @@ use pagefold_tests::{Pagefold, Ports, Release, Sql, connect, files_in};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::Value;
 
+use crate::eventually;
 use crate::own_etcd::{OwnEtcd, small_etcd};
 
 fn packs_in(folder: &Path) -> usize {
@@ -197,6 +199,35 @@ fn so_does_the_next_retirement() {
         pagefold.command(erase);
         pagefold.command(&RETIRE);
     });
+}
+
+#[test]
+fn a_copy_that_arrives_after_a_cancel_and_after_its_original_is_erased_is_deleted_too() {
+    let cells = TwoCells::new();
+    let mut pagefold = cells.serve_at(Ports::claim(), [0, 1], &["--home=1"]);
+    let create = |name: &String| pagefold.open(name).run("CREATE TABLE t AS SELECT randomblob(2000000)");
+    let mut names = (0..).map(|number| format!("shop{number}")).inspect(create);
+    let [kept, erased] = [(); 2].map(|()| names.find(|name| group_of(&pagefold, name) == 1).unwrap());
+    let id = crate::admin(&pagefold.url).info(&erased).unwrap().listing.id.to_string();
+    for name in [&kept, &erased] {
+        pagefold.command(&["gc", name]);
+        pagefold.command(&["drop", name]);
+    }
+    pagefold.command(&RETIRE);
+    let folder = Path::new(&cells.cell(0)).join(id);
+    let copies = Vec::from_iter(files_in(&folder).into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+    pagefold.command(&CANCEL);
+    pagefold.command(&["drop", &erased, "--forever", "--yes"]);
+    pagefold.kill();
+    for (content, file) in copies {
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(file, content).unwrap();
+    }
+    assert!(packs_in(&folder) > 0);
+    pagefold.start();
+    eventually("it deleted the copies", || packs_in(&folder) == 0);
+    pagefold.command(&["undrop", &kept]);
+    pagefold.command(&["verify", &kept]);
 }
 
 /// The address of a link to a port that carries 1 MB a second, from when it has carried 16 MB until `is_slow` is unset.

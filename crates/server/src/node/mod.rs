@@ -42,6 +42,7 @@ use crate::ownership::{
 use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
 use crate::region::Region;
 use crate::restarts::Restarts;
+use crate::retirement::keep_deleting_late_copies;
 use crate::seeding::Seeder;
 use crate::tenant::Tenants;
 use crate::trusted_clock::Clocks;
@@ -294,6 +295,10 @@ impl Node {
             ("contact", self.keep_contact().boxed()),
             ("suspensions", self.keep_to_suspensions().boxed()),
             ("space", self.keep_sampling_space().boxed()),
+            (
+                "late_copies",
+                keep_deleting_late_copies(archive.pack_store(), self.members.home.number).boxed(),
+            ),
             ("caches", self.keep_cache_noted().boxed()),
             ("disk_cache", archive.keep_disk_tidy().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),

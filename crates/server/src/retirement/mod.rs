@@ -4,6 +4,7 @@
 //! the log of actions. That is copied to another cell, which the operator can then name for the same commit groups.
 //! The pack store itself passes on what comes later, such as the rest of a large commit that was under way.
 
+mod late_copies;
 mod turn;
 
 use std::collections::BTreeSet;
@@ -19,6 +20,7 @@ use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED, note_successor}
 use pagefold_store::space::LEFT_BY_COMMITS;
 use pagefold_store::{PackError, PackStore};
 
+pub use self::late_copies::keep_deleting_late_copies;
 use self::turn::Turn;
 use crate::authorization::denied;
 use crate::groups::Groups;
@@ -152,7 +154,8 @@ async fn reopen(cell: &dyn PackStore, is_its_own: impl Fn(&str) -> bool) -> Resu
     Ok(())
 }
 
-/// Deletes the copies that a cell's cancelled retirements have left, in any successor or `only` in one.
+/// Deletes the copies that a cell's cancelled retirements have left, in any successor or `only` in one that is to be used
+/// again. Only then does their list go, since a copy can arrive at any time.
 async fn delete_copies(
     store: &dyn PackStore,
     cell: &dyn PackStore,
@@ -160,8 +163,7 @@ async fn delete_copies(
     only: Option<usize>,
 ) -> Result<(), PackError> {
     for list in cell.list(COPIED).await? {
-        let group = list.name.split(['/', '-']).nth(1).and_then(|group| group.parse().ok());
-        let number = group.map(|it| store.cell_of_group(it)).filter(|it| only.is_none_or(|only| only == *it));
+        let number = successor_in(store, &list.name).filter(|it| only.is_none_or(|only| only == *it));
         let Some((number, successor)) = number.and_then(|it| Some((it, store.cell(it)?))) else { continue };
         check_mark(store, number).await?;
         // The two may be one bucket under two names.
@@ -171,9 +173,16 @@ async fn delete_copies(
             delete_all(successor, &names_in(successor, &is_its_own).await? & &originals).await?;
         }
         check_mark(store, number).await?;
-        cell.delete(&list.name).await?;
+        if only.is_some() || list.is_unfinished() {
+            cell.delete(&list.name).await?;
+        }
     }
     Ok(())
+}
+
+/// The cell that a list of copies is about.
+fn successor_in(store: &dyn PackStore, list: &str) -> Option<usize> {
+    Some(store.cell_of_group(list.split(['/', '-']).nth(1)?.parse().ok()?))
 }
 
 async fn names_in(
