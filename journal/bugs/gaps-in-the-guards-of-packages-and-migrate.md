@@ -12,3 +12,4 @@
 
 **Still open,** for lack of time: `typeorm_commit_waits_for_unawaited_job`, `typeorm_line_takes_quadratic_time`, `import_refuses_sound_text_index`, `other_application_stops_migrate` and
 `pragma_after_detach_is_refused`. Each is a refusal or a stall that a fix for a loss or a wrong answer has brought. Some other ordinary steps need `.whole` too, such as a backfill after a comment.
+The last three were [taken up later](false-refusals-of-migrate-and-import.md).

@@ -17,5 +17,6 @@ ended an auditor's snapshot, and the writer was still refused. 2ab280aa spared t
 
 **Cost.** A tenant's readers can keep up to 256 versions of a database beside its limit.
 
-**What is left.** Beyond 256, a version keeps all later ones too (`tenants/many_snapshots_fill_history`). There has been no time for a fix. The manifest lists each, so a higher number only moves the limit.
+**What is left.** Beyond 256, a version keeps all later ones too (`tenants/many_snapshots_fill_history`). There has been no time for a fix. The manifest lists each, so a higher number only moves the limit. Refusing the 257th would fail honest readers of a busy database,
+and leaving those versions out of the count would let a reader and a writer together store without bound.
 Nor has there been time for one tenant slowing the others on its server.

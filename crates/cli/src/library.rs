@@ -344,6 +344,13 @@ pub fn drop_modules(db: &rusqlite::Connection) {
     unsafe { ffi::sqlite3_drop_modules(db.handle(), null_mut()) };
 }
 
+/// Has a connection of the built-in SQLite make text of a `REAL` as older releases do, with 15 digits. It must only read.
+pub fn use_short_reals(db: &rusqlite::Connection) {
+    let (digits, answer): (c_int, *mut c_int) = (15, null_mut());
+    // SAFETY: the connection is open, and those are the types that this control takes. It needs no place for its answer.
+    unsafe { ffi::sqlite3_test_control(ffi::SQLITE_TESTCTRL_FP_DIGITS, db.handle(), digits, answer) };
+}
+
 /// # Safety
 ///
 /// The pointer must be null, or to a string that ends with a NUL.

@@ -41,6 +41,7 @@ pub fn check(path: &Path) -> anyhow::Result<Vec<Doubt>> {
         let (table, is_virtual) = table.map_err(explain)?;
         let (why, is_certain) = match finding(&db, &check_of(&table)) {
             Ok(None) => continue,
+            _ if is_virtual && is_sound_with_short_reals(path, &table) => continue,
             Ok(Some(finding)) => (finding, true),
             Err(error) if is_locked(&error) => return Err(explain(error)),
             Err(error) => (error.to_string(), !lacks_code(&error)),
@@ -56,6 +57,11 @@ pub fn check(path: &Path) -> anyhow::Result<Vec<Doubt>> {
         doubts.push(Doubt { table, why, seems_damaged });
     }
     Ok(doubts)
+}
+
+/// A full-text index has the words of each value's text, and for a `REAL` that depends on the release.
+fn is_sound_with_short_reals(path: &Path, table: &str) -> bool {
+    open(path).inspect(library::use_short_reals).and_then(|db| finding(&db, &check_of(table))) == Ok(None)
 }
 
 /// The system's SQLite may be the application's. One before 3.44 checks no virtual table.

@@ -143,8 +143,9 @@ impl Admin {
         self.manage(name, Manage::Drop).map(drop)
     }
 
-    /// Makes a new database that starts as one version of another.
-    pub fn fork(&self, name: &str, new: &str, at: At) -> Result<(), Error> {
+    /// Makes a new database that starts as one version of another, byte for byte, with whatever deleted rows have left in it.
+    /// Clearing that takes SQLite, so a fork for anybody else is made by `pagefold fork`.
+    pub fn fork_for_same_tenant(&self, name: &str, new: &str, at: At) -> Result<(), Error> {
         let nonce = self.client.process()?.commit_id().0 as u64;
         self.manage(name, Manage::Fork { name: new.parse()?, at, nonce }).map(drop)
     }

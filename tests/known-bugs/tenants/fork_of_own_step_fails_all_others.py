@@ -1,6 +1,6 @@
 """One tenant has had a step of its own. Once that tenant is forked, `migrate` fails for every other tenant, and says to give
-them the step. Promise: tenants.md (such a step "counts as its own"). Cause: `is_one_databases_own` in readiness.rs counts
-the fork's copy of the record as a second database that has had it. Control: another tenant is forked.
+them the step. So it does without that fork. Cause: the folder and the records are the same as for a step that was deleted after a
+canary, which the others must not skip (crates/cli/src/commands/migrate/readiness.rs). Control: the folder says to skip it.
 """
 
 import os
@@ -15,7 +15,8 @@ must(url, "migrate", "tenants/*", steps)
 own = put("steps/2_hotfix.sql", "DELETE FROM t;")
 must(url, "migrate", "tenants/a", steps)
 os.remove(own)
-must(url, "fork", "tenants/b" if CONTROL else "tenants/a", "tenants/trial")
+CONTROL and put(own + ".skip", "")
+must(url, "fork", "tenants/a", "tenants/trial")
 put("steps/3_more.sql", "CREATE TABLE u(a);")
 done = say(url, "migrate", "tenants/*", steps)
 verdict("it lacks 2_hotfix.sql" in done.stdout + done.stderr, f"migrate exits with {done.returncode}")

@@ -16,10 +16,12 @@ fn a_fork_that_never_got_its_name_and_a_put_after_a_drop_leave_nothing() {
     let rack = Rack::of(1);
     let admin = admin(rack.address(0));
     connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t(x); INSERT INTO t VALUES (7)");
-    admin.fork("shop", "kept", At::Latest).unwrap();
+    admin.fork_for_same_tenant("shop", "kept", At::Latest).unwrap();
     rack.cable(0).nameless.store(true, SeqCst);
     let hasty = Settings { timeout: Duration::from_secs(2), ..Settings::new(rack.address(0)) };
-    assert!(Admin::new(Client::new(hasty).unwrap()).fork("shop", "lost", At::Latest).is_err());
+    assert!(
+        Admin::new(Client::new(hasty).unwrap()).fork_for_same_tenant("shop", "lost", At::Latest).is_err()
+    );
 
     let folder = admin.info("shop").unwrap().listing.id.to_string();
     admin.drop("shop").unwrap();

@@ -89,9 +89,9 @@ fn a_dropped_name_can_be_used_again_while_a_replica_is_silent() {
     create(2);
     admin.drop("shop").unwrap();
     admin.undrop(&first).unwrap();
-    admin.fork("shop", "copy", pagefold_client::At::Latest).unwrap();
+    admin.fork_for_same_tenant("shop", "copy", pagefold_client::At::Latest).unwrap();
     admin.discard("shop").unwrap();
-    admin.fork("copy", "shop", pagefold_client::At::Latest).unwrap();
+    admin.fork_for_same_tenant("copy", "shop", pagefold_client::At::Latest).unwrap();
     assert_eq!(connect(&uri).unwrap().number("SELECT x FROM t"), 1);
 }
 

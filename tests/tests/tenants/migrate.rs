@@ -256,6 +256,9 @@ fn a_step_can_attach_and_detach_a_file_which_a_rehearsal_leaves_alone() {
     fleet.assert_refused(MIGRATE, "no such table: old");
     fleet.write("11_more.sql", "ATTACH './archive.db' AS x; SELECT price FROM old; DETACH x; DROP TABLE old");
     fleet.assert_refused(MIGRATE, "has detached");
+    let seed = "ATTACH './archive.db' AS x; CREATE TABLE main.old AS SELECT * FROM x.old; DETACH x";
+    fleet.write("11_more.sql", &format!("{seed}; DROP TABLE main.old; PRAGMA table_info(old)"));
+    fleet.assert_refused(MIGRATE, "has detached");
     fleet.write("11_more.sql", "ATTACH 'tenants/' || 'new' AS x");
     fleet.assert_refused(MIGRATE, "ATTACH needs a path");
     assert!(!fleet.run("list").contains("tenants/new"));
@@ -354,6 +357,23 @@ fn one_tenants_step_is_skipped_by_the_others_only_if_the_folder_says_so() {
     fleet.write("9.1_fix.sql.skip", "");
     fleet.run(MIGRATE);
     assert_eq!(fleet.prices(), [800, 700, 700, 800]);
+}
+
+#[test]
+fn the_later_steps_of_an_application_that_has_gone_another_way_stop_nothing() {
+    let fleet = Fleet::serve().with_tenants(2);
+    fleet.write("10_cents.sql", CENTS);
+    fleet.run("migrate tenants/0 steps");
+    fleet.delete("10_cents.sql");
+    let theirs = ["10_posts.sql", "11_tags.sql"];
+    theirs.iter().for_each(|name| fleet.write(name, &format!("CREATE TABLE \"{name}\"(a)")));
+    fleet.write("10_cents.sql.skip", "");
+    fleet.run("migrate tenants/1 steps");
+    theirs.iter().chain(&["10_cents.sql.skip"]).for_each(|name| fleet.delete(name));
+    fleet.write("10_cents.sql", CENTS);
+    fleet.write("12_fee.sql", "UPDATE prices SET price = price + 1");
+    fleet.run("migrate tenants/0 steps");
+    assert_eq!(fleet.prices(), [701, 7]);
 }
 
 #[test]

@@ -38,7 +38,7 @@ pub fn run(Args { name, new, when, same_tenant }: Args) -> anyhow::Result<()> {
     // A client that has opened the parent before would ask twice if it is refused, and so be logged twice.
     let admin = Admin::new(Client::new(Settings::from_env()?)?);
     if same_tenant {
-        admin.fork(name.as_str(), new.as_str(), when.at())?;
+        admin.fork_for_same_tenant(name.as_str(), new.as_str(), when.at())?;
     } else {
         fork_without_remains(&admin, &name, &new, when.at())?;
     }
@@ -65,22 +65,23 @@ fn fork_without_remains(admin: &Admin, name: &Name, new: &Name, at: At) -> anyho
         Ok(commit) => commit.version,
         Err(error) => {
             // The owner is asked all the same, so that the attempt is in the cluster's log.
-            admin.fork(name.as_str(), &between, at)?;
+            admin.fork_for_same_tenant(name.as_str(), &between, at)?;
             return remove(&between).and(Err(error.into()));
         }
     };
     let advice =
         || format!("cannot clear what was deleted from {name}; if {new} may have that, add --same-tenant");
     let Some(clearing) = Clearing::of(name, version).with_context(advice)? else {
-        return Ok(admin.fork(name.as_str(), new.as_str(), At::Version(version))?);
+        return Ok(admin.fork_for_same_tenant(name.as_str(), new.as_str(), At::Version(version))?);
     };
     for left in admin.list_under(&prefix)?.iter().filter(|it| it.name.as_str().ends_with(CLEARING)) {
         remove(left.name.as_str())?;
     }
     let between: Name = between.parse().with_context(advice)?;
-    admin.fork(name.as_str(), between.as_str(), At::Version(version))?;
-    let forked = (clearing.commit(&between))
-        .and_then(|cleared| Ok(admin.fork(between.as_str(), new.as_str(), At::Version(cleared))?));
+    admin.fork_for_same_tenant(name.as_str(), between.as_str(), At::Version(version))?;
+    let forked = (clearing.commit(&between)).and_then(|cleared| {
+        Ok(admin.fork_for_same_tenant(between.as_str(), new.as_str(), At::Version(cleared))?)
+    });
     forked.and(remove(between.as_str()).with_context(|| format!("{new} has been made")))
 }
 

@@ -92,7 +92,9 @@ pub fn run(Args { pattern, dir, canary, dry_run, status, engine, each }: Args) -
 
 fn rehearse(admin: &Admin, name: &str, apply: impl Fn(&str) -> anyhow::Result<Done>) -> anyhow::Result<Done> {
     let fork = format!("{name}{REHEARSAL}");
-    admin.fork(name, &fork, At::Latest).with_context(|| format!("cannot make the fork {fork}"))?;
+    admin
+        .fork_for_same_tenant(name, &fork, At::Latest)
+        .with_context(|| format!("cannot make the fork {fork}"))?;
     let began = std::time::Instant::now();
     let (outcome, took) = (apply(&fork), began.elapsed());
     admin.drop(&fork).with_context(|| format!("cannot delete {fork}"))?;

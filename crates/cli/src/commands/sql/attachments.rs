@@ -105,21 +105,10 @@ pub fn ensure_unused(
     if detached.is_empty() {
         return Ok(());
     }
-    let rows = |sql: &str| {
-        let mut rows = Vec::new();
-        for (_, statement) in db.statements(sql) {
-            let statement = statement?;
-            while statement.step()? {
-                rows.push(Vec::from_iter(statement.row().1.into_iter().map(Option::unwrap_or_default)));
-            }
-        }
-        anyhow::Ok(rows)
-    };
-    attachments.borrow_mut().own_names = None;
-    let mut files = rows("PRAGMA database_list")?;
+    let own_names = attachments.borrow_mut().own_names.take();
+    let mut files = rows(db, "PRAGMA database_list")?;
     files.retain(|file| detached.iter().any(|name| name.eq_ignore_ascii_case(&file[1])));
-    let names = rows("SELECT name FROM main.sqlite_schema UNION ALL SELECT name FROM temp.sqlite_schema")?;
-    attachments.borrow_mut().own_names = Some(names.concat());
+    attachments.borrow_mut().own_names = own_names;
     let sql = statement.sql();
     let verb = pieces(&sql).find_map(|piece| match piece {
         Piece::Code(code) if code != ";" => Some(code),
@@ -128,9 +117,30 @@ pub fn ensure_unused(
     let Some(verb) = verb.filter(|verb| READING.iter().any(|it| verb.eq_ignore_ascii_case(it))) else {
         return Ok(());
     };
-    let program = rows(&format!("EXPLAIN {}", &sql[verb.as_ptr().addr() - sql.as_ptr().addr()..]))?;
+    let program = rows(db, &format!("EXPLAIN {}", &sql[verb.as_ptr().addr() - sql.as_ptr().addr()..]))?;
     let opens_one =
         |step: &Vec<String>| step[1] == "Transaction" && files.iter().any(|file| file[0] == step[2]);
     ensure!(!program.iter().any(opens_one), DETACHED);
     Ok(())
+}
+
+/// Must follow each statement, since the next may be a pragma, which is carried out as it is prepared.
+pub fn note_own_names(attachments: &RefCell<Attachments>, db: &Connection) -> anyhow::Result<()> {
+    if !attachments.borrow().detached.is_empty() {
+        let names =
+            rows(db, "SELECT name FROM main.sqlite_schema UNION ALL SELECT name FROM temp.sqlite_schema")?;
+        attachments.borrow_mut().own_names = Some(names.concat());
+    }
+    Ok(())
+}
+
+fn rows(db: &Connection, sql: &str) -> anyhow::Result<Vec<Vec<String>>> {
+    let mut rows = Vec::new();
+    for (_, statement) in db.statements(sql) {
+        let statement = statement?;
+        while statement.step()? {
+            rows.push(Vec::from_iter(statement.row().1.into_iter().map(Option::unwrap_or_default)));
+        }
+    }
+    Ok(rows)
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use anyhow::{anyhow, bail, ensure};
 use rusqlite::ffi;
 
-use super::attachments::{Attachments, ensure_unused};
+use super::attachments::{Attachments, ensure_unused, note_own_names};
 use super::transactions::{Heard, Transactions};
 use super::{Passing, aliases, execute, explain};
 use crate::computed;
@@ -91,6 +91,7 @@ impl Script {
                 self.change(db, statement, changes)?;
                 nested.iter_mut().try_for_each(|nested| nested.follow(db, &heard, writes))?;
             }
+            note_own_names(&attachments, db)?;
             // Our own statements are heard too, and so is one that is prepared again as it runs.
             shared.take();
             Ok(())
