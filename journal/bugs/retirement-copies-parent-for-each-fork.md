@@ -7,7 +7,7 @@
 **Cause.** Each database was moved by itself, and a move copies shared layers too, and checks all that it copies.
 
 **Fix.** A database that shares packs only sends its new layers to the successor. Its old ones are left to the last step, which copies each object once under its own name. So are a damaged database's, with a
-warning, and those that a database in a third cell has left behind. That step first checks the successor's room.
+warning, and those that a database in a third cell has left behind. That step first checks the successor's room (`operator/retirement_fills_successor`).
 
 **Tests.** `operator/retirement_copies_parent_for_each_fork` and `operator/missing_pack_stops_retirement`.
 

@@ -168,11 +168,14 @@ fn follow<T: Send + Sync + 'static, const N: usize>(
     Ok(receiver)
 }
 
+/// A file's device, inode, size and change time, of which any change to it alters one.
+type Stamp = (u64, u64, u64, i64, i64);
+
 /// What some files held.
 #[derive(Clone)]
 struct Look<const N: usize> {
-    /// What any change to one of them alters, from just before it was read.
-    stamps: [Option<(u64, u64, u64, i64, i64)>; N],
+    /// From just before they were read.
+    stamps: [Option<Stamp>; N],
     contents: [Vec<u8>; N],
 }
 
