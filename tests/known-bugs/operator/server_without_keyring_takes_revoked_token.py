@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Of two servers, the one that owns a database can't read the keyring that revokes a token. That token goes on writing through it.
+"""Of two servers, a database's owner can't read the keyring that revokes a token. That token goes on writing through it.
 
 Promise D49 (no access after a token's revocation). Cause: a server went by its last keyring for as long as the next was unusable.
 Once the server refuses, a good token must still reach the database, through the other. Control: both can read the keyring.
