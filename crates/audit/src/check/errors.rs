@@ -6,13 +6,11 @@ use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSY
 
 use super::history::{History, stamps};
 use crate::record::{
-    DEFAULT_TIMEOUT, Failure, Mark, Micros, Mode, OWNER_SKEW, Outcome, SECOND, SKEW, Transaction,
+    DEFAULT_TIMEOUT, Failure, Mark, Micros, Mode, OWNER_SKEW, Outcome, Region, SECOND, SKEW, Transaction,
 };
 
 /// What the refusal of a snapshot may say when all is well.
 const REASONS: [&str; 3] = ["expired", "in the future", "before the database was created"];
-/// What it may say in a region that takes no writes, and so lacks the latest commits.
-const BEYOND_A_REGION: [&str; 2] = ["has not reached this follower", "fenced"];
 /// A pin outlasts this much silence with time to spare, after a takeover too.
 const BRIEF: Micros = 10 * SECOND;
 
@@ -51,33 +49,47 @@ fn asks_for_doubtful_time(history: &History, transaction: &Transaction) -> bool 
             stamps(it).filter_map(|stamp| Some((stamp.time - history.record.wall_clock, it.answer.end?)))
         })
     };
-    let has_dated_ahead = || dates().any(|(date, known)| date > known + SECOND);
-    let reach = |kind: &String| match kind.as_str() {
-        "AllServers:ClockForward" => Some((0, skew)),
-        "AllServers:ClockBack" => Some((skew, 0)),
-        "Server:ClockForward" if is_one_machine && has_dated_ahead() => Some((0, owner_skew)),
-        "Server:ClockBack" if is_one_machine => Some((skew, 0)),
-        _ => None,
-    };
     let explains = |mark: &Mark| {
+        let last_sound = dates().filter(|(_, known)| *known < mark.start).map(|(date, _)| date).max();
+        // Only commits that it has misdated cost any times for good.
+        let dated_since = |lead| {
+            dates().filter(move |(date, _)| last_sound < Some(*date) && *date <= mark.recovered + lead)
+        };
+        let has_dated = || dated_since(0).next().is_some();
+        let has_dated_ahead = || dated_since(owner_skew).any(|(date, known)| date > known + SECOND);
+        let reach = |kind: &String| match kind.as_str() {
+            "AllServers:ClockForward" => Some((0, skew)),
+            "AllServers:ClockBack" if has_dated() => Some((skew, 0)),
+            "Server:ClockForward" if is_one_machine && has_dated_ahead() => Some((0, owner_skew)),
+            "Server:ClockBack" if is_one_machine && has_dated() => Some((skew, 0)),
+            _ => None,
+        };
         let covers = |(before, after)| (mark.start - before..=mark.recovered + after).contains(&moment);
-        let is_before_a_sound_commit =
-            || moment < mark.start && dates().any(|(date, known)| known < mark.start && moment <= date);
-        !is_before_a_sound_commit()
+        (mark.start <= moment || last_sound < Some(moment))
             && mark.start <= transaction.request.start
             && mark.kinds.iter().filter_map(reach).any(covers)
     };
-    history.record.marks.iter().any(explains)
+    history.record.marks.iter().filter(|mark| mark.wrong_clock).any(explains)
         && history.transactions.iter().flat_map(|other| stamps(other)).all(|stamp| stamp.time != time)
 }
 
-/// Whether it asks for a time between the last that a lost source had passed on, and the promotion.
-fn asks_for_lost_time(history: &History, transaction: &Transaction) -> bool {
-    let (Mode::AtTime(time), Some(promotion)) = (transaction.request.mode, &history.record.promotion) else {
-        return false;
-    };
-    let is_later = promotion.whole_through.get(history.database).is_some_and(|whole| time > *whole);
-    promotion.source_was_down && is_later && time <= promotion.end + history.record.wall_clock
+/// Whether it is one of the three refusals of a time in docs/second-region.md, in the region that gives it.
+fn is_beyond_its_region(history: &History, transaction: &Transaction, text: &str) -> bool {
+    let Mode::AtTime(time) = transaction.request.mode else { return false };
+    let (record, promotion) = (history.record, history.record.promotion.as_ref());
+    let takes_writes = record.takes_writes(transaction);
+    // Between the last time that a lost source had passed on, and the promotion.
+    let is_lost = promotion.is_some_and(|it| {
+        let is_later = it.whole_through.get(history.database).is_some_and(|whole| time > *whole);
+        it.source_was_down && is_later && time <= it.end + record.wall_clock
+    });
+    match transaction.request.region {
+        Region::First => !takes_writes && text.contains("is fenced"),
+        Region::Second => {
+            !takes_writes && text.contains("has not reached this follower")
+                || is_lost && text.contains("was lost")
+        }
+    }
 }
 
 fn objection(
@@ -104,12 +116,7 @@ fn objection(
         }
         SQLITE_BUSY => None,
         SQLITE_READONLY if !takes_writes => None,
-        SQLITE_CANTOPEN
-            if !takes_writes && transaction.is_snapshot() && BEYOND_A_REGION.into_iter().any(says) =>
-        {
-            None
-        }
-        SQLITE_CANTOPEN if asks_for_lost_time(history, transaction) => None,
+        SQLITE_CANTOPEN if is_beyond_its_region(history, transaction, &failure.text) => None,
         _ if failure.code == SQLITE_IOERR_FSYNC && !failure.from_commit => {
             Some("an unknown outcome before its commit")
         }

@@ -239,6 +239,28 @@ fn a_follower_shows_a_version_of_its_source_and_all_that_follow_says_it_has() {
 }
 
 #[test]
+fn a_region_refuses_only_times_and_only_in_its_own_words() {
+    const FENCED: &str = "this cluster is fenced";
+    const BEHIND: &str = "it has not reached this follower yet";
+    for (region, start, mode, text, is_honest) in [
+        (Region::Second, 600, Mode::AtTime(599), BEHIND, true),
+        (Region::Second, 600, Mode::AtTime(599), FENCED, false),
+        (Region::Second, 600, Mode::AtVersion(2), BEHIND, false),
+        (Region::First, 800, Mode::AtTime(799), FENCED, true),
+        (Region::First, 800, Mode::AtTime(799), BEHIND, false),
+        (Region::First, 600, Mode::AtTime(599), FENCED, false),
+        (Region::Second, 800, Mode::AtTime(400), "what happened then was lost", true),
+        (Region::Second, 800, Mode::AtTime(400), "no answer", false),
+    ] {
+        let mut record = with_lost_source();
+        let Transaction { request, answer } = &mut record.transactions[SNAPSHOT];
+        (request.region, request.start, request.mode) = (region, start, mode);
+        (answer.failure, answer.end) = (failure(SQLITE_CANTOPEN, text), Some(start + 50));
+        assert_eq!(violated(&record).contains(&"honest errors"), !is_honest, "{region:?} {start} {text}");
+    }
+}
+
+#[test]
 fn only_one_region_takes_writes() {
     breaks(&[FOLLOWER], with_promotion(), |record| {
         record.transactions[SECOND_WRITER].request.region = Region::Second

@@ -270,7 +270,8 @@ fn a_time_is_in_doubt_only_where_a_wrong_clock_could_not_be_overruled() {
         if kind.ends_with(" that dates a commit") {
             record.transactions[READER].answer.saw = Some(Stamp { version: 3, time: 120 * SECOND });
         }
-        let (kinds, end) = (vec![kind.split(' ').next().unwrap().into()], start + 10);
+        let end = if kind.ends_with(" with no commit") { start + 10 } else { start + 50 };
+        let kinds = vec![kind.split(' ').next().unwrap().into()];
         record.marks.push(Mark { kinds, start, end, recovered: end, wrong_clock: true, ..Mark::default() });
         record.transactions[SNAPSHOT].request.mode = mode;
         record.transactions[SNAPSHOT].answer.failure = failure(SQLITE_CANTOPEN, text);
@@ -289,7 +290,10 @@ fn a_time_is_in_doubt_only_where_a_wrong_clock_could_not_be_overruled() {
     );
     assert!(!is_excused("Server:ClockForward that dates a commit", 250, Mode::AtTime(121 * SECOND), DOUBT));
     assert!(is_excused("AllServers:ClockBack", 250, Mode::AtTime(255), DOUBT));
-    assert!(!is_excused("AllServers:ClockBack", 250, Mode::AtTime(299), DOUBT));
+    assert!(!is_excused("AllServers:ClockBack", 250, Mode::AtTime(301), DOUBT));
+    assert!(!is_excused("AllServers:ClockBack with no commit", 250, Mode::AtTime(255), DOUBT));
+    assert!(!is_excused("Server:ClockBack with no commit", 250, Mode::AtTime(255), DOUBT));
+    assert!(!is_excused("Server:Kill", 250, Mode::AtTime(255), DOUBT));
     assert!(!is_excused(ALL, 250, Mode::AtTime(249), DOUBT), "a time before the jump");
     assert!(!is_excused(ALL, 250, Mode::AtTime(601 * SECOND), DOUBT), "a date that no clock showed");
     assert!(!is_excused(ALL, 250, Mode::AtTime(300), DOUBT), "a commit's own time");
