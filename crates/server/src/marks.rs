@@ -29,6 +29,7 @@ use crate::keys::Key;
 use crate::ownership::OwnershipRecord;
 use crate::single_flight::SingleFlight;
 use crate::sole_use::{self, Permission, SoleUse};
+use crate::stamps;
 
 const REMINDERS: &str = "cells";
 const CHECK_EVERY: Duration = Duration::from_secs(3);
@@ -182,11 +183,11 @@ impl Marked {
         self.findings.lock().get(&self.home)?.clone().mark().ok()
     }
 
-    /// See [`crate::stamps`].
+    /// See [`stamps`].
     pub async fn stamp(&self) {
         if let Some((home, mark)) = self.groups.numbered(self.home).zip(self.home_mark())
             && self.sole_use.is_some()
-            && let Ok(Err(error)) = timeout(TO_STAMP, crate::stamps::stamp(&home, self, &mark)).await
+            && let Ok(Err(error)) = timeout(TO_STAMP, stamps::stamp(&home, self, &mark)).await
         {
             tracing::debug!(%error, "could not stamp the pack store");
         }
@@ -250,11 +251,28 @@ impl Marked {
         let is_refused = |it: &Finding| matches!(it, Finding::Taken | Finding::MayBeTaken);
         let Some(sole_use) = &self.sole_use else { return };
         sole_use.confirm_move();
+        // Each group then says so to its own servers.
+        let groups = self.groups.all();
         if self.findings.lock().get(&self.home).is_none_or(is_refused) {
-            // Each group then says so to its own servers.
-            let groups = self.groups.all();
             join_all(groups.iter().map(|group| timeout(4 * CHECK_EVERY, self.check(group.number)))).await;
         }
+        if self.home_mark().is_some() {
+            let outcomes =
+                join_all(groups.iter().map(|it| timeout(4 * CHECK_EVERY, self.catch_up(it)))).await;
+            for error in outcomes.into_iter().flatten().filter_map(Result::err) {
+                tracing::warn!(%error, "could not stamp the pack store");
+            }
+        }
+    }
+
+    /// Stamps for a group that has gone back. A claim does that too, but this server may have made its own before.
+    async fn catch_up(&self, group: &Group) -> Result<(), PackError> {
+        // A group that is down must not hold a recovery up.
+        let Ok(Ok(Some(note))) = timeout(TO_STAMP, key(group).get()).await else { return Ok(()) };
+        if stamps::is_behind(group, &*self.store, &note.mark).await? {
+            stamps::stamp(group, self, &self.check(group.number).await?.mark()?).await?;
+        }
+        Ok(())
     }
 
     /// Marks anew each cell whose mark no server finds.
