@@ -113,7 +113,13 @@ impl TransactionContext<'_> {
             losses: turn.losses(),
         };
         turn.note_request();
-        match self.await_turn(file, &Request::AdvisoryLock(advisory_lock, lookups), busy_handler)? {
+        let answer = self.await_turn(file, &Request::AdvisoryLock(advisory_lock, lookups), busy_handler);
+        // The cluster has been fenced. The commit says so, since a read can only fail with an I/O error.
+        if matches!(answer, Err(Error::ReadOnly)) {
+            self.advice.turn.stay();
+            return Ok(None);
+        }
+        match answer? {
             Answer::Granted { moved, page, piggybacked_pages, escalated_locks } => {
                 if let Some((snapshot, changes)) = moved {
                     self.session.advance(&changes);

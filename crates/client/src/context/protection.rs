@@ -235,6 +235,8 @@ impl TransactionContext<'_> {
             }
             // An owner that has no room for this, or a new one that is too old for it, may well take the commit.
             Ok(Answer::Granted { .. } | Answer::Lost(AbortReason::NoTurn)) | Err(Error::Busy(_)) => {}
+            // The commit will say that.
+            Err(Error::ReadOnly) => {}
             Err(_) if self.session.remote.version() < ProtocolVersion::V5 => {}
             Ok(Answer::Lost(loss)) => file.lose(loss, self),
             other => return other.and(Err(Error::unexpected_answer())),
