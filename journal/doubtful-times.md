@@ -98,7 +98,7 @@ clock that was ahead in the middle, and from one that was behind at both ends. T
 **What no rule can tell,** since a right clock gives the very same readings, and `at=` must work under that:
 
 - A date that is wrong for a whole boot, with outages longer than its error on both sides (`date_wrong_for_whole_boot_gives_old_state`, `copy_answers_by_date_of_wrong_boot`).
-- A date that is behind from a boot, yet after the last stop, and dates commits before it is put right. That is also a paused virtual machine (`date_behind_from_boot_shows_later_commit`).
+- A date that is behind from a boot, yet after the last stop, and dates commits before it is put right. That is also a paused virtual machine (`date_behind_from_boot_shows_later_commit`). It is [refused now](#shifts), at that cost.
 - `drill_fails_after_clock_step` is the other side: to answer there is to answer wrongly in `a_backup_after_a_jump_of_the_date_answers_for_no_commit_that_it_lacks`.
 
 A further source could tell them apart. The kernel's word that its clock is synchronized was weighed, and not built: a machine without NTP would then have no `at=` at all.
@@ -128,3 +128,32 @@ That refusal has to stay. `skipped_times_are_refused` gives the very readings of
 A lone server's unexplained step forward was made to put all of that boot's commits in doubt. `date_behind_from_boot_shows_later_commit` then passed, and so did the 34 tests of `promises/time.rs`.
 It was taken out again. Each pause of a virtual machine for over a few seconds is such a step, and would cost `at=` for all of the uptime before it, for good. The fault check also counts a refused time from before a step as a broken promise.
 Limiting it to a machine's first minutes of uptime would cover the usual late NTP. That was not tried, since the script has no way to set the uptime.
+
+## Shifts
+
+A wrong answer is worse than any refusal, so that attempt was taken up again, in a narrower form. If commits may be dated too early by some amount, a time has two possible answers only if it follows a
+commit by less than that. A *shift* is an interval with that amount, and bars only those times. A step ahead gives one to the earlier commits of its boot, and a step back to the later ones once its steady clock ends.
+
+- A step that is taken back takes its shift with it, so the fault check needs no new excuse.
+- If two other machines had borne the date out for a minute, the shift covers only the last minute before the step.
+- A follower's batches have no room for the amount, and it keeps each doubt for good. So it refuses the whole interval, and hears of a step ahead only once that has stood for two minutes, or at a planned promotion.
+  Otherwise a glitch of a second in the source would cost it all of that boot. A source that is lost sooner leaves it as wrong as it was before the correction (`follower_misses_late_correction`).
+  The cure is a doubt that a source can withdraw, which needs a new kind of batch and of manifest, and was not tried.
+- A database that is closed from before the correction until after the next reboot sees no step. That is the case of a date that is wrong for a whole boot.
+
+## A clock that stays wrong
+
+| case | why it is left |
+| --- | --- |
+| Fewer than three machines (`clock_that_stays_wrong_gives_old_state`) | A lone server whose date is 8 s ahead and is asked for the present gets the very bytes and readings of a right one that is asked for 8 s ago. The second must answer with the earlier state. Of two machines that disagree, either may be wrong. |
+| Under 2 s off (`clock_a_second_off_gives_old_state`) | Another machine's word takes time to come, and nothing bounds that. Any limit leaves the errors below it, and a lower one overrules right clocks sooner. To refuse every time within the limit of a commit would end `at=` in a busy database. |
+| Wrong from the server's start, and not yet overruled | Until the comparison ends, it looks like a right clock whose word is held up. Afterwards those times are refused. |
+| Stepped, and not yet overruled | [Fixed](bugs/stepped-clock-answers-before-verdict.md), unless it is a step back of under 5 s, which word that is 3 s old seems to bear out. |
+
+Two of these could be refused, and are not. A lone server that has measured a step could bar the times near every later commit, and so could two machines that disagree. But most steps are corrections, and one wrong
+machine of two would stop the right one's answers. Either would end `at=` under a right clock, with no end but a reboot, and the case that no server can see would remain.
+
+## A third reading of the checker
+
+It excused times after a step back even if no commit had been made under it, and after one server's step ahead if any commit of the round was dated ahead. Each now needs a commit that this very fault may have misdated.
+In a round with a second region it excused any failure to open a lost time, and any snapshot's refusal that had the word "fenced". It now takes only the three refusals of a time that the manual has, each in its own region and words.

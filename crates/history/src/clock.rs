@@ -62,6 +62,8 @@ const TOLERANCE: Duration = Duration::from_secs(2);
 const TO_CONVICT: Duration = Duration::from_secs(10);
 /// One that has stepped waits only until the others would have reported the same step.
 const TO_CONVICT_STEP: Duration = Duration::from_secs(6);
+/// Either is overruled well within this, unless the reports are held up.
+pub(crate) const TO_OVERRULE: Duration = Duration::from_secs(60);
 /// One that is further off than this is overruled at once.
 const MOST_DISAGREEMENT: Duration = Duration::from_secs(60);
 /// The start of 2026. An earlier date is that of a clock which has been reset, as by a flat battery.
@@ -112,6 +114,20 @@ pub(crate) struct Reading {
     pub is_agreed: bool,
     /// By how many microseconds the date has stepped since this server started.
     pub stepped: i64,
+    /// Whether the other machines' last word is against it, and they have yet to overrule it.
+    pub is_disputed: bool,
+    /// The date since which it has been agreed on this course.
+    agreed_since: Option<Timestamp>,
+    /// The course before this one, if most machines bore that out, and the date up to which they did.
+    borne_out: Option<(Course, Timestamp)>,
+}
+
+impl Reading {
+    /// Up to when most machines bore out the date from which this one has stepped `by` so many microseconds.
+    pub fn borne_out_before(&self, by: i64) -> Option<Timestamp> {
+        let (course, until) = self.borne_out?;
+        (course.offset.abs_diff(self.course.offset.wrapping_sub(by)) <= micros(SKEW)).then_some(until)
+    }
 }
 
 /// What time it is, though this machine's wall clock may be wrong.
@@ -200,7 +216,9 @@ impl TrustedClock {
             // Word is always a little old, so a count that it allows for is nearer the truth.
             date.max(middle)
         } else if allows(wall, TOLERANCE) {
-            evidence.suspected = suspected;
+            // Word that is too old to show a step to be wrong does not bear it out either.
+            let is_in_question = is_majority && has_stepped && differ(middle, wall);
+            evidence.suspected = suspected.or(is_in_question.then_some(at + TO_CONVICT_STEP));
             wall
         } else if is_overruled || is_proven || are_far_apart(middle, wall) {
             middle
@@ -294,14 +312,23 @@ impl TrustedClock {
         let earlier = last.filter(|it| it.course.steady_clock == course.steady_clock);
         let stepped =
             earlier.map_or(0, |it| it.stepped.wrapping_add(course.offset.wrapping_sub(it.course.offset)));
+        let majority = self.majority();
+        let is_agreed = majority.is_some();
+        let borne_out = last.and_then(|it| {
+            let until = Timestamp(it.date.0.saturating_sub(micros(TO_OVERRULE)));
+            (it.agreed_since? <= until).then_some((it.course, until))
+        });
         *last.insert(Reading {
             date,
             course,
             unbroken_since: unbroken.map_or(date, |it| it.unbroken_since),
             is_possible: date >= EARLIEST_DATE,
             is_alone: self.is_alone(),
-            is_agreed: self.has_majority(),
+            is_agreed,
             stepped,
+            is_disputed: majority.is_some_and(|time| differ(time, date)) || self.is_suspected(),
+            agreed_since: is_agreed.then(|| unbroken.and_then(|it| it.agreed_since).unwrap_or(date)),
+            borne_out: unbroken.map_or(borne_out, |it| it.borne_out),
         })
     }
 

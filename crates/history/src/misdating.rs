@@ -24,15 +24,22 @@ impl Misdated {
 
     /// Both, and what is between them.
     pub fn span(one: Option<Self>, other: Option<Self>) -> Option<Self> {
-        let join = |a: Self, b: Self| Self { after: a.after.min(b.after), until: a.until.max(b.until) };
-        one.into_iter().chain(other).reduce(join)
+        one.into_iter().chain(other).reduce(Self::join)
+    }
+
+    fn join(self, other: Self) -> Self {
+        Self { after: self.after.min(other.after), until: self.until.max(other.until) }
+    }
+
+    fn has(self, time: Timestamp) -> bool {
+        self.after < time && time < self.until
     }
 
     /// Adds this to others, which stay in order and apart.
     pub fn add_to(mut self, all: &mut Vec<Self>) {
         let Self { after, until } = self;
         for other in all.extract_if(.., |it| it.until >= after && it.after <= until) {
-            self = Self { after: self.after.min(other.after), until: self.until.max(other.until) };
+            self = self.join(other);
         }
         all.insert(all.partition_point(|it| it.after < self.after), self);
     }
@@ -49,6 +56,36 @@ impl Misdated {
 
     pub fn is_within(self, all: &[Self]) -> bool {
         all.iter().any(|it| it.after <= self.after && self.until <= it.until)
+    }
+}
+
+/// Says that the commits in some `times` may have been made up to `by` microseconds after their dates.
+///
+/// So it bars only those of the times that follow a commit by less than that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shift {
+    pub times: Misdated,
+    pub by: i64,
+}
+
+impl Shift {
+    pub fn new(after: Timestamp, until: Timestamp, by: i64) -> Option<Self> {
+        Some(Self { times: Misdated::new(after, until)?, by })
+    }
+
+    /// Adds this after others, and joins the oldest if there are many.
+    pub fn add_to(self, all: &mut Vec<Self>) {
+        const MOST: usize = 16;
+        all.push(self);
+        if all.len() > MOST {
+            let oldest = all.remove(0);
+            all[0] = Self { times: all[0].times.join(oldest.times), by: all[0].by.max(oldest.by) };
+        }
+    }
+
+    /// Whether a commit that is `dated` so may have been made after `time`.
+    fn bars(self, time: Timestamp, dated: Timestamp) -> bool {
+        self.times.has(time) && time.0 < dated.0.saturating_add_signed(self.by)
     }
 }
 
@@ -74,17 +111,24 @@ impl History {
         Ok(())
     }
 
-    /// Fails if the commits' dates do not say which was the newest at `time`.
-    pub(crate) async fn unless_misdated(&self, time: Timestamp) -> Result<(), Error> {
+    /// Fails unless the last commit that is dated up to `time`, which is `dated` so, was the newest then.
+    pub(crate) async fn unless_misdated(&self, time: Timestamp, dated: Timestamp) -> Result<(), Error> {
         self.note_misdating().await?;
-        let covers = |it: &&Misdated| it.after < time && time < it.until;
-        let Some(misdated) = self.doubts().iter().find(covers).copied() else {
-            return Ok(());
-        };
         // A commit's own date, as `PRAGMA pagefold_time` gives it, still names that commit.
-        if self.versions.last_commit(|_, at| at <= time).await?.is_some_and(|commit| commit.time == time) {
+        if dated == time {
             return Ok(());
         }
+        // First, so that a verdict in between is not missed.
+        let (now, steps) = (self.archive.trusted_clock().read(), self.own_steps());
+        if steps.awaits_verdict(time, &now) {
+            let why =
+                "this server's date has just stepped, and the other machines may overrule it; try again";
+            return Err(Error::Unavailable(why.into()));
+        }
+        let shifted = steps.shifts().filter(|it| it.bars(time, dated)).map(|it| it.times);
+        let Some(misdated) = self.doubts().into_iter().chain(shifted).find(|it| it.has(time)) else {
+            return Ok(());
+        };
         let [time, after, until] = [time, misdated.after, misdated.until].map(words::time);
         Err(Error::OutOfRange(format!(
             "what was newest at {time} is not known: a server's clock was wrong, so the dates of \

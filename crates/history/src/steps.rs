@@ -5,7 +5,8 @@
 //!
 //! - A measured step that brings the date back to an earlier course shows all in between to have been wrong.
 //! - Any other step has a doubt of its own, until it is taken back like that. It covers the times that the step skipped
-//!   or repeated, and the commits since the last step the other way that it may have put right.
+//!   or repeated, and the commits since the last step the other way that it may have put right. With no such step, the date
+//!   may have been wrong from the first.
 //!
 //! journal/doubtful-times.md has the reasons, and what no rule can tell.
 
@@ -14,9 +15,9 @@ use std::time::Duration;
 use pagefold_format::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{Course, Reading, SKEW, after};
+use crate::clock::{Course, Reading, SKEW, TO_OVERRULE, after};
 use crate::leaps::Leaps;
-use crate::misdating::Misdated;
+use crate::misdating::{Misdated, Shift};
 use crate::time::SMALL_STEP;
 
 const IN_STEP: i64 = SKEW.as_micros() as i64;
@@ -26,8 +27,10 @@ const TRIM: i64 = Duration::from_secs(5).as_micros() as i64;
 const DRIFT: i64 = 10_000;
 /// An older step is forgotten, and its doubt then stays for good.
 const MOST_STEPS: usize = 16;
+/// A step ahead that is taken back within this does not cost a mirror its past.
+const GLITCH: Duration = Duration::from_secs(120);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Step {
     /// In microseconds. Unless it is measured, that includes downtime.
     by: i64,
@@ -45,6 +48,15 @@ struct Step {
     /// Whether it went back with nothing to explain it or bear it out, and its steady clock still dates the commits.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_suspect: bool,
+    /// Whether it is suspect, and has commits that are too late for its `doubt`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_outrun: bool,
+    /// If it went ahead with nothing to explain it, the commits that are dated too early should it be a correction.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    shift: Option<Shift>,
+    /// Whether it has a shift, and has stood for longer than a [`GLITCH`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_lasted: bool,
 }
 
 impl Step {
@@ -63,6 +75,9 @@ pub(crate) struct Steps {
     course: Option<Course>,
     /// The first date by that course's steady clock.
     since: Timestamp,
+    /// The time of the last commit by then, if that was later.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    inherited: Option<Timestamp>,
     /// By how many microseconds the date is ahead of the time which collection believes, or a little less.
     lead: i64,
     /// Oldest first.
@@ -71,20 +86,20 @@ pub(crate) struct Steps {
     /// The doubts that are for good, until the manifest has them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub settled: Vec<Misdated>,
+    /// The shifts that are for good, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    shifts: Vec<Shift>,
 }
 
 impl From<&Leaps> for Steps {
     fn from(Leaps { last, list }: &Leaps) -> Self {
         let open = list.iter().map(|leap| Step {
             by: leap.by as i64,
-            is_measured: false,
             from: leap.from,
             to: moved(leap.from, leap.by as i64),
             newest: leap.from,
-            doubt: None,
-            is_unexplained: false,
             has_commits: true,
-            is_suspect: false,
+            ..Step::default()
         });
         Self { lead: last.lead as i64, open: open.collect(), ..Self::default() }
     }
@@ -96,6 +111,18 @@ impl Steps {
         self.open.iter().filter_map(|it| it.doubt).chain(self.settled.iter().copied())
     }
 
+    /// The commits that may be dated too early.
+    pub fn shifts(&self) -> impl Iterator<Item = Shift> {
+        self.open.iter().filter_map(|it| it.shift).chain(self.shifts.iter().copied())
+    }
+
+    /// Whether the other machines may be about to overrule a step that has dated commits around `time`.
+    pub fn awaits_verdict(&self, time: Timestamp, now: &Reading) -> bool {
+        let is_recent = |it: &&Step| it.is_measured && now.date < after(it.to, TO_OVERRULE);
+        now.is_disputed
+            && self.open.iter().filter(is_recent).any(|it| it.has_commits && it.from.min(it.to) < time)
+    }
+
     /// A date, less what it has been measured to gain by steps that nothing has taken back.
     pub fn before_steps(&self, date: Timestamp) -> Timestamp {
         moved(date, -self.open.iter().filter(|it| it.is_measured).map(|it| it.by).sum::<i64>().max(0))
@@ -103,29 +130,37 @@ impl Steps {
 
     /// Whether earlier ones have other doubts, or a lead that is gone and so could pass for a step back.
     pub fn outdates(&self, other: &Self) -> bool {
-        let [own, earlier] = [self, other].map(|it| it.open.iter().filter(|it| it.doubt.is_some()));
-        own.ne(earlier) || other.lead > self.lead.max(0) + TRIM
+        let has_doubt = |it: &&Step| it.doubt.is_some() || it.shift.is_some();
+        let [own, earlier] = [self, other].map(|it| it.open.iter().filter(has_doubt));
+        own.ne(earlier) || self.shifts != other.shifts || other.lead > self.lead.max(0) + TRIM
     }
 
     /// Their doubts for a mirror, which keeps every doubt for good. Times that were skipped count once a commit has followed.
-    pub fn doubts_of_commits(&self) -> impl Iterator<Item = Misdated> {
-        self.open.iter().filter_map(|it| it.doubt.filter(|doubt| it.has_commits || doubt.after < it.newest))
+    ///
+    /// It may be promoted at any moment, and then no clock can measure the end of a step. `is_last` says that it is about to be.
+    pub fn doubts_of_commits(&self, newest: Timestamp, is_last: bool) -> impl Iterator<Item = Misdated> {
+        let steps = self.open.iter();
+        let own =
+            steps.clone().filter_map(|it| it.doubt.filter(|doubt| it.has_commits || doubt.after < it.newest));
+        let lasting = steps.filter(move |it| it.has_lasted || is_last).filter_map(|it| it.shift);
+        // Rounded up, or the mirror would store a manifest for each commit.
+        let newest = Timestamp(newest.0.next_multiple_of(TRIM as u64));
+        let suspected = self.suspected_shift(newest, |it| it.is_outrun);
+        own.chain(lasting.chain(self.shifts.iter().copied()).chain(suspected).map(|it| it.times))
+    }
+
+    /// The commits up to `newest` that some steps back have misdated, if those were errors.
+    fn suspected_shift(&self, newest: Timestamp, counts: fn(&Step) -> bool) -> Option<Shift> {
+        let steps = self.open.iter().filter(|it| it.is_suspect && counts(it));
+        let (first, by) = (steps.clone().next()?, -steps.map(|it| it.by).sum::<i64>());
+        Shift::new(first.to.max(first.newest), moved(newest, by), by).filter(|_| first.newest < newest)
     }
 
     /// Looks at the date. `believed` is collection's time now, and `saved` what the manifest had of that at the takeover.
     pub fn look(&mut self, now: &Reading, believed: Timestamp, saved: Timestamp, newest: Timestamp) {
         let (date, lead) = (now.date, between(believed, now.date));
-        let step = |by, from, is_measured| Step {
-            by,
-            is_measured,
-            from,
-            to: date,
-            newest,
-            doubt: None,
-            is_unexplained: false,
-            has_commits: false,
-            is_suspect: false,
-        };
+        let step =
+            |by, from, is_measured| Step { by, is_measured, from, to: date, newest, ..Step::default() };
         match self.course.filter(|it| it.steady_clock == now.course.steady_clock) {
             Some(last) => {
                 let by = now.course.offset - last.offset;
@@ -150,6 +185,12 @@ impl Steps {
                     self.open.push(step(now.stepped, date, true));
                 }
                 (self.course, self.since, self.revision) = (Some(now.course), date, self.revision + 1);
+                self.inherited = Some(newest).filter(|it| *it > date);
+            }
+        }
+        for step in self.open.iter_mut().filter(|it| it.shift.is_some() && !it.has_lasted) {
+            if date > after(step.to, GLITCH) {
+                (step.has_lasted, self.revision) = (true, self.revision + 1);
             }
         }
         // An idle database's manifest is to stay the same.
@@ -164,12 +205,11 @@ impl Steps {
 
     /// No later steady clock can measure the end of a step back. So all that it may have misdated is in doubt for good.
     fn leave_course(&mut self, newest: Timestamp, date: Timestamp) {
-        let Some(first) = self.open.iter().position(|it| it.is_suspect) else { return };
-        let behind = -self.open[first..].iter().filter(|it| it.is_suspect).map(|it| it.by).sum::<i64>();
-        let Step { to, newest: before, .. } = self.open[first];
-        let doubt = Misdated::new(to.max(before), moved(newest, behind).min(date.max(newest)))
-            .filter(|_| before < newest);
-        doubt.into_iter().for_each(|it| it.add_to(&mut self.settled));
+        if let Some(Shift { times, by }) = self.suspected_shift(newest, |_| true)
+            && let Some(shift) = Shift::new(times.after, times.until.min(date.max(newest)), by)
+        {
+            shift.add_to(&mut self.shifts);
+        }
         self.open.iter_mut().for_each(|it| it.is_suspect = false);
     }
 
@@ -198,11 +238,16 @@ impl Steps {
             step.is_unexplained = !matches!(cause, Some((_, true)));
             step.is_suspect = step.is_unexplained && is_beyond_drift && !now.is_agreed;
         } else if step.is_measured {
-            let cause = self.cause_of(&step).map(|(cause, _)| cause).filter(|it| it.newest < newest);
+            let cause = self.cause_of(&step);
+            if !matches!(cause, Some((_, true))) && by > TRIM + drift(self.since, from) {
+                step.shift = self.shift_before(&step, now);
+            }
+            let cause = cause.map(|(cause, _)| cause).filter(|it| it.newest < newest);
             let behind = cause.and_then(|it| Misdated::new(it.to.max(it.newest), moved(newest, by).min(to)));
             // A machine often boots with the date at which it stopped. If that is set at once, it has only been down.
-            let is_first_setting = self.since >= newest && from < after(self.since, SMALL_STEP);
-            let skipped = Misdated::new(from, now.unbroken_since).filter(|_| !is_first_setting);
+            let is_first_setting = self.first_time() >= newest && from < after(self.since, SMALL_STEP);
+            let skipped = Misdated::new(from.max(self.inherited.unwrap_or_default()), now.unbroken_since)
+                .filter(|_| !is_first_setting);
             step.doubt = Misdated::span(behind, skipped);
         } else {
             // Whatever a smaller one would explain, this does first.
@@ -212,6 +257,19 @@ impl Steps {
         if self.open.len() > MOST_STEPS {
             self.forget_one();
         }
+    }
+
+    /// Only the commits after this were dated by the present steady clock.
+    fn first_time(&self) -> Timestamp {
+        self.inherited.unwrap_or(self.since)
+    }
+
+    /// The commits that are dated too early if the date was behind from the first, and a step ahead has put it right.
+    fn shift_before(&self, step: &Step, now: &Reading) -> Option<Shift> {
+        let start = self.first_time().max(now.borne_out_before(step.by).unwrap_or_default());
+        let earlier = self.open.iter().filter(|it| it.is_measured && it.to > start);
+        let by = step.by + earlier.map(|it| it.by.max(0)).sum::<i64>();
+        Shift::new(start, moved(step.newest, by).min(step.to), by).filter(|_| start < step.newest)
     }
 
     /// A date that is slewed makes many small steps. They are added up, or nothing would show when it is back on its course.
@@ -224,6 +282,7 @@ impl Steps {
         let step = self.open.remove(smallest.unwrap_or(0));
         smallest.into_iter().for_each(|at| self.open[at].by += step.by);
         step.doubt.into_iter().for_each(|it| it.add_to(&mut self.settled));
+        step.shift.into_iter().for_each(|it| it.add_to(&mut self.shifts));
     }
 
     /// If a step returns to an earlier course, replaces the steps since then with the times that they have misdated.
@@ -273,6 +332,9 @@ impl Steps {
         if let Some(step) = self.open.last_mut().filter(|it| it.is_unexplained && date < it.from) {
             step.doubt = Misdated::span(step.doubt, Misdated::new(time, moved(date, -step.by)));
             self.revision += 1;
+        }
+        for step in self.open.iter_mut().filter(|it| it.is_suspect && !it.is_outrun && date >= it.from) {
+            (step.is_outrun, self.revision) = (true, self.revision + 1);
         }
     }
 

@@ -238,16 +238,23 @@ impl History {
     /// The times that are in doubt now, in order.
     pub(crate) fn doubts(&self) -> Vec<Misdated> {
         let mut all = self.manifest().extras.misdated.clone();
-        if self.mirrored_through().is_none() {
-            self.steps(self.believed().time).doubts().for_each(|it| it.add_to(&mut all));
-        }
+        self.own_steps().doubts().for_each(|it| it.add_to(&mut all));
         all
     }
 
+    /// Those of the date by which the commits are dated. A mirror has none.
+    pub(crate) fn own_steps(&self) -> Steps {
+        match self.mirrored_through() {
+            None => self.steps(self.believed().time),
+            Some(_) => Steps::default(),
+        }
+    }
+
     /// Those of them that a mirror is to keep, and that the manifest may lack.
-    pub(crate) fn doubts_of_commits(&self) -> Vec<Misdated> {
+    pub(crate) fn doubts_of_commits(&self, is_last: bool) -> Vec<Misdated> {
         let steps = self.steps(self.believed().time);
-        steps.doubts_of_commits().chain(steps.settled.iter().copied()).collect()
+        let newest = self.timeline.lock().newest;
+        steps.doubts_of_commits(newest, is_last).chain(steps.settled.iter().copied()).collect()
     }
 
     /// Whether the manifest has other doubts.
@@ -268,7 +275,9 @@ impl History {
             (timeline.steps, timeline.inherited_belief) = (Steps::default(), manifest.believed.time);
             timeline.newest = timeline.newest.max(head);
             let copied = manifest.extras.steps.take().unwrap_or_default();
-            copied.doubts_of_commits().for_each(|it| it.add_to(&mut manifest.extras.misdated));
+            copied
+                .doubts_of_commits(manifest.folded.time, false)
+                .for_each(|it| it.add_to(&mut manifest.extras.misdated));
             return;
         }
         let mut steps = self.steps(manifest.believed.time);
@@ -363,9 +372,10 @@ impl History {
         let limit = self.timeline.lock().limit.clone();
         limit.filter(|_| time > self.head().time).map_or(Ok(()), |limit| limit(time))?;
         self.close_time(time).await?;
-        self.unless_misdated(time).await?;
         let commit = self.versions.last_commit(|_, at| at <= time).await?;
-        commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", words::time(time))))
+        let commit =
+            commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", words::time(time))))?;
+        self.unless_misdated(time, commit.time).await.map(|()| commit)
     }
 
     /// Has [`Self::version_at`] answer for a time after the head only if this allows it.

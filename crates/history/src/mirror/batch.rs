@@ -94,9 +94,13 @@ impl Entry {
 }
 
 impl Policy {
-    pub fn of(Manifest { retention, extras, .. }: &Manifest) -> Self {
+    pub fn of(Manifest { retention, extras, folded, .. }: &Manifest) -> Self {
         let (settings, mut misdated) = (extras.settings.clone(), extras.misdated.clone());
-        extras.steps.iter().flat_map(|it| it.doubts_of_commits()).for_each(|it| it.add_to(&mut misdated));
+        extras
+            .steps
+            .iter()
+            .flat_map(|it| it.doubts_of_commits(folded.time, false))
+            .for_each(|it| it.add_to(&mut misdated));
         Self { retention: *retention, hold: extras.hold, settings, misdated }
     }
 
@@ -115,13 +119,13 @@ impl Policy {
 impl History {
     /// A hash of what a mirror needs apart from commits.
     pub fn policy_hash(&self) -> u64 {
-        xxh3_64(&keys::encode(&self.policy(&self.manifest())))
+        xxh3_64(&keys::encode(&self.policy(&self.manifest(), false)))
     }
 
     /// A manifest's policy, with the doubts that it has yet to get.
-    pub(super) fn policy(&self, manifest: &Manifest) -> Policy {
+    pub(super) fn policy(&self, manifest: &Manifest, is_last: bool) -> Policy {
         let mut policy = Policy::of(manifest);
-        self.doubts_of_commits().into_iter().for_each(|it| it.add_to(&mut policy.misdated));
+        self.doubts_of_commits(is_last).into_iter().for_each(|it| it.add_to(&mut policy.misdated));
         policy
     }
 }

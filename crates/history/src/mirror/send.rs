@@ -43,7 +43,7 @@ impl History {
         through: Option<Timestamp>,
     ) -> Result<Option<Shipment>, Error> {
         let (head, manifest) = (self.head().version, self.manifest());
-        let (sequence, policy) = (manifest.sequence, self.policy(&manifest));
+        let (sequence, policy) = (manifest.sequence, self.policy(&manifest, through.is_some()));
         drop(manifest);
         let first = base.version.next();
         let last = head.min(Version(first.0 + (most_bytes / SMALL_CHANGE / 4) as u64));

@@ -772,3 +772,127 @@ async fn reports_that_are_held_up_overrule_no_right_clock() {
     assert_eq!([0, 5, 9, 5, 0, 5, 5, 0].map(lead_after_word), [0; 8]);
     assert_eq!([5; 6].map(lead_after_word), [0, 0, 0, 0, 5, 5], "word that stays behind is believed");
 }
+
+/// Commits twice, an hour apart. Returns times just after each, and one between them that is far from both.
+async fn two_commits(world: &World, db: &mut Database) -> ([Timestamp; 2], (Timestamp, Commit)) {
+    let mut commits = Vec::new();
+    for _ in 0..2 {
+        world.clock.pass(HOUR);
+        commits.push(db.edit([1]).await);
+    }
+    let after = |at: usize, seconds: u64| Timestamp(commits[at].time.0 + seconds * 1_000_000);
+    world.clock.pass(HOUR);
+    ([after(0, 2), after(1, 2)], (after(0, 600), commits[0]))
+}
+
+#[tokio::test]
+async fn a_date_that_was_behind_from_a_boot_bars_the_times_just_after_its_commits() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    let (sound, before) = (db.head(), Timestamp(db.head().time.0 + 1));
+    world.clock.pass(DAY);
+    db.move_to(world.server()).await;
+    let (near, (far, commit)) = two_commits(&world, &mut db).await;
+    world.clock.jump(60_000_000);
+    let later = db.edit([1]).await;
+    for _ in 0..2 {
+        world.clock.pass(HOUR);
+        for time in near {
+            assert!(is_unknown(db.history.version_at(time).await));
+        }
+        for (time, commit) in [(before, sound), (far, commit), (Timestamp(later.time.0 + 1), later)] {
+            assert_eq!(db.history.version_at(time).await.unwrap(), commit);
+        }
+        db.move_to(world.server()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_step_ahead_bars_no_earlier_time_if_it_is_taken_back_or_sets_the_date_or_is_drift() {
+    for (start, steps) in [(0, &[60, -60][..]), (0, &[4]), (-86_400, &[86_400 + 60])] {
+        let world = World::new();
+        let mut db = world.create(1).await;
+        db.load(10).await;
+        let (near, _) = two_commits(&world, &mut db).await;
+        if start != 0 {
+            db.history.fold().await.unwrap();
+            world.clock.jump(start * 1_000_000);
+            db.move_to(world.server()).await;
+        }
+        for seconds in steps {
+            world.clock.jump(seconds * 1_000_000);
+            db.history.oldest().await.unwrap();
+        }
+        for time in near {
+            assert!(db.history.version_at(time).await.is_ok(), "{steps:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn nor_does_it_bar_one_at_which_two_other_machines_bore_the_date_out() {
+    let world = World::new();
+    let server = world.server();
+    let mut db = world.create_on(server.clone(), 1).await;
+    db.load(10).await;
+    let mut times = Vec::new();
+    for _ in 0..10 {
+        world.clock.pass(20 * SECOND);
+        server.trusted_clock().compare_with(vec![world.clock.wall(); 2]);
+        times.push(Timestamp(db.edit([1]).await.time.0 + 1));
+    }
+    world.clock.jump(30_000_000);
+    server.trusted_clock().compare_with(vec![world.clock.wall(); 2]);
+    assert!(db.history.version_at(times[0]).await.is_ok());
+    assert!(is_unknown(db.history.version_at(times[9]).await));
+}
+
+#[tokio::test]
+async fn a_date_that_was_put_back_costs_after_a_reboot_only_the_times_just_after_commits() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    world.clock.pass(HOUR);
+    world.clock.jump(-8_000_000);
+    db.history.oldest().await.unwrap();
+    let (near, (far, commit)) = two_commits(&world, &mut db).await;
+    for _ in 0..2 {
+        db.move_to(world.server()).await;
+        for time in near {
+            assert!(is_unknown(db.history.version_at(time).await));
+        }
+        assert_eq!(db.history.version_at(far).await.unwrap(), commit);
+        db.history.fold().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_time_after_a_step_waits_for_the_other_machines_to_judge_that() {
+    for is_common in [false, true] {
+        let world = World::new();
+        let server = world.server();
+        let mut db = world.create_on(server.clone(), 1).await;
+        db.load(10).await;
+        let hear = |behind: u64| {
+            let word = vec![Timestamp(world.clock.wall().0 - behind); 2];
+            server.trusted_clock().compare_within(word, Duration::from_millis(50));
+        };
+        hear(0);
+        world.clock.pass(SECOND);
+        world.clock.jump(8_000_000);
+        let commit = db.edit([1]).await;
+        let time = Timestamp(commit.time.0 + 1);
+        for _ in 0..3 {
+            world.clock.pass(3 * SECOND);
+            assert!(matches!(db.history.version_at(time).await, Err(Error::Unavailable(_))));
+            hear(8_000_000 * u64::from(!is_common));
+            if is_common {
+                break;
+            }
+        }
+        assert_eq!(db.history.version_at(time).await.unwrap(), commit);
+        let true_time = Timestamp(commit.time.0 - 7_000_000);
+        assert!(is_unknown(db.history.version_at(true_time).await));
+    }
+}
