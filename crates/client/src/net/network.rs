@@ -365,15 +365,15 @@ impl Network {
         std::collections::BTreeSet::from_iter(advertised).into_iter().collect()
     }
 
-    /// Notes what has come of a dial. A cluster that has been reached is not misnamed, and so gets its full time.
+    /// Notes what has come of a dial. A cluster that has been reached is not misnamed, and so gets its full time. So does one
+    /// that is only slow, even if an earlier try was given up.
     pub(super) fn note_contact(&self, address: &str, is_made: bool, deadline: &mut Deadline) {
         if is_made {
             self.contact.made();
+        }
+        if is_made || lock(&self.pool).dial(address).is_slow() {
             deadline.restore();
-        } else if !self.contact.was_made()
-            && !lock(&self.pool).dial(address).is_slow()
-            && lock(&self.servers).have_all_seeds_failed()
-        {
+        } else if !self.contact.was_made() && lock(&self.servers).have_all_seeds_failed() {
             deadline.shorten(FIRST_CONTACT);
         }
     }
