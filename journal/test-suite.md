@@ -46,9 +46,20 @@ The run in the new clone used 170 minutes of processor time, so it got ten of th
 | `a_group_waits_if_a_damaged_disk_proves_writes…` | a member that was killed as it wrote its store [proved no commits](bugs/torn-store-proves-nothing.md) | in the supervisor |
 | the trials of `failed_requests`, on a busy disk | the lone server's writes [piled up for good](bugs/slow-disk-wedges-lone-server.md) | in the embedded store |
 | `careless_clients_of_rich_schemas…` | an attempt that rolled back read in `sqlite_sequence` that its trigger had been given a higher id, [as promise 2 allows](../docs/rows.md#exact-ids). The replay knew that only of a direct insert | in the replay, only for an attempt that does not commit and whose own trigger has taken an id |
+| `operator/restart_in_outage_stops_creation` | it killed [the only witness](bugs/last-witness-restarts-in-outage.md) | in the test, and an open bug |
 
 The second failed once in 24 runs when twelve shared one core, which is a cheap way to starve a test without a busy machine: `taskset -c 0`. With a pause of 1.5 s between the
 two beginnings it failed at the same page. Eight other tests begin in the same way.
+
+### Ports and bounds on time
+
+A review listed three more risks. This is what is left of them.
+
+| risk | what we found |
+| --- | --- |
+| a port is taken after it was found free | Scripts of known bugs have a network each, but asked the kernel for several ports before they used any. Six such ports had a duplicate 52 times in 50,000. The libraries that start etcd so now give no port twice. `Ports::claim` stays below the kernel's own range, so only a program that names a port can take one. One test in `rejoin/etcd.rs` still uses a port of the kernel's, and has not been seen to fail. |
+| an upper bound on elapsed time | Of the four in Rust, one is in virtual time, and two end a wait for a condition after 30 and 120 s. The last tells no wait from one of 8 s. Eight scripts of fixed bugs have bounds of 2.5 to 15 s, since the bug is a stall. None was changed. |
+| timeouts of a second that assume a free core | Those are the product's own, so only the weights in `.config/nextest.toml` protect them. Nothing was changed. |
 
 ### Why etcd's conformance test may start over
 

@@ -13,3 +13,6 @@
 **Cost.** A server that starts behind proxies or aliases waits until most listed members answer.
 
 **Half of the list is not enough.** A list with three retired members, or with one of two gateways down, stops a start. To accept a group that has half of the URLs was turned down: the same answers come from a stranger at the retired addresses, while ours is down.
+
+Two more cures were weighed on paper. That all of a group's members are listed and up is true of such a stranger too. And a group's id, remembered in `--data`, is only a hash of its first
+peers' URLs and its token. A stranger that is founded at the retired addresses with etcd's default token has the same.

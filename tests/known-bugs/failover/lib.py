@@ -124,10 +124,18 @@ def verdict(shown, text):
     os._exit(1 if shown else 0)
 
 
+_given_ports = set()
+
+
 def free_address():
+    """Never the same twice, since nothing may listen on an earlier one yet."""
     with socket.socket() as probe:
         probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]:.0f}"
+        port = probe.getsockname()[1]
+    if port in _given_ports:
+        return free_address()
+    _given_ports.add(port)
+    return f"127.0.0.1:{port}"
 
 
 def start_etcd(count=1):

@@ -12,7 +12,8 @@ PACKS = TMP + "/packs"
 STORES = "--packs", PACKS, "--etcd", etcd("etcd").url
 servers = [serve(name, free_address(), *STORES) for name in "ab"]
 write(servers[0].url, "shop", "CREATE TABLE t(v)")
-# The second server must be a witness before the first is killed.
+# The second server must be a witness before the first is killed, which takes two looks of 2 s. Without one, the outcome is
+# that of `last_witness_restarts_in_outage`.
 time.sleep(10)
 os.rename(PACKS, PACKS + ".unmounted")
 os.makedirs(PACKS, exist_ok=True)

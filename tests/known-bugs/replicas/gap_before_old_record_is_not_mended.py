@@ -1,0 +1,52 @@
+#!/usr/bin/python3
+"""All members of etcd lose a record from the middle of a log, and one has kept an earlier store with it. `recover` does not put
+it back if a server of protocol version 4 wrote the next record, so the database stays damaged.
+
+Cause: a record is put back only if what follows has a link to it, which rules out a history that was given up. Version 4 wrote no
+links (history/src/mend.rs).
+
+Control: a server of this release wrote the log.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from lib import BIN, CONTROL, TMP, end, need, pf, remove_record, run, spawn, sql, verdict, within
+
+DATA, SUPERVISOR = Path(TMP, "data"), ("--supervisor", "127.0.0.1:7701")
+os.environ["PAGEFOLD_URL"] = "pagefold://127.0.0.1:7700"
+
+
+def start(programs):
+    words = ["cluster", "up", "--servers", 1, "--data", DATA, "--packs", TMP + "/packs", "--port", 7700]
+    cluster = spawn([programs + "/pagefold", *words], TMP + "/cluster.log")
+    need(90, lambda: run([programs + "/pagefold", "list"]).returncode == 0, "the cluster")
+    return cluster
+
+
+first = BIN if CONTROL else os.environ["OLD_BIN"]
+cluster = start(first)
+for statement in "CREATE TABLE t(x)", *(f"INSERT INTO t VALUES ({it})" for it in (1, 20, 300)):
+    assert sql("shop", statement), sql.error
+info = json.loads(subprocess.check_output([first + "/pagefold", "info", "shop", "--json"]))
+nodes = json.loads((DATA / "nodes.json").read_text())
+# So that it folds nothing, while etcd writes its stores.
+os.kill(next(node["pid"] for node in nodes if node["role"] == "server"), signal.SIGSTOP)
+time.sleep(3)
+end(cluster), time.sleep(1)
+(DATA / "etcd2/kept").mkdir(exist_ok=True)
+shutil.copy(DATA / "etcd2/member/snap/db", DATA / "etcd2/kept/earlier.db")
+for member in range(3):
+    assert remove_record(DATA / f"etcd{member}/member/snap/db", f"db/{info['id']}/log/{info['version'] - 1:016x}")
+
+start(BIN)
+pf("recover", *SUPERVISOR, limit=60)
+is_whole = within(20, lambda: sql("shop", "SELECT sum(x) FROM t") == 321)
+said = pf("verify", "shop").stderr.strip()
+assert is_whole or "the log lacks version" in said, said
+verdict(not is_whole, "it is whole again" if is_whole else f"after `recover`, `verify` says: {said}")
