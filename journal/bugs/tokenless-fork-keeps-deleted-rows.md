@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| Once tokens were turned on, a fork's tenant could export what the parent had deleted. | `fork` cleared only if it had a token. | It always does, unless it is given `--same-tenant`. |
+| Once tokens were turned on, a fork's tenant could export what the parent had deleted. | `fork` cleared only if it had a token. | It always does, unless it is given `--same-tenant`. That was later [narrowed](trial-fork-has-another-version.md). |
 | The parent's log named only the fork in between, and a token with room for one database could not fork. | The server took the two forks for unrelated. | The second is logged under the parent's name, and has room for one more. |
 
 **What is left.** A fork by an earlier command is not cleared (`tenants/old_command_forks_deleted_rows`). That takes SQLite, which neither the server's crate nor the client's has, and a server that refused such forks would stop that release's `migrate --dry-run` too.
