@@ -1,12 +1,12 @@
 // All requests of a process may share a connection, and a statement can't wait for another's transaction without stopping the
 // event loop. So this wraps the methods of better-sqlite3 that run SQL, to know which transactions are open, and whose.
 
-const { AsyncLocalStorage } = require("node:async_hooks");
 const Database = require("better-sqlite3");
 const { attempts, noteRead, noteWrite } = require("./attempt");
 const { busy } = require("./errors");
 const { Beginning } = require("./places");
-const { mayBeTypeORMs, watchTypeORM } = require("./typeorm");
+const { NO_WRITE, currentRequest, turns } = require("./requests");
+const { lost, mayBeTypeORMs, standInFor, watchTypeORM } = require("./typeorm");
 
 /**
  * @typedef {object} Transaction
@@ -20,17 +20,12 @@ const { mayBeTypeORMs, watchTypeORM } = require("./typeorm");
  * @property {Beginning | undefined} beginning It has one if it would be lost in a conflict, unless we see to the lock.
  */
 
-/**
- * A call of a function under `retry`. Those that it makes itself share its `request`, and wait in its `line`.
- * @typedef {{ request: object, line: Promise<unknown>, isOver: boolean }} Turn
- */
-
 const UNNAMED_BEGIN = /^\s*BEGIN(\s+(?:DEFERRED|IMMEDIATE))?(?:\s+TRANSACTION)?(?=\s*(;|$))/i;
 const SAVEPOINT = /^\s*SAVEPOINT\b/i;
+const RELEASE = /^\s*RELEASE\b/i;
 const COMMIT = /^\s*(COMMIT|END)\b|;\s*COMMIT[;\s]*$/i;
 const ENDING = /^\s*(COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT)\b[^;]*[;\s]*$/i;
 const PLAIN_BEGIN = /^\s*BEGIN(?!\s+(IMMEDIATE|EXCLUSIVE))[^;]*[;\s]*$/i;
-const NO_WRITE = /^\s*(SELECT|BEGIN|COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT|PRAGMA(?![^;]*\b(user_version|application_id)\b))\b[^;]*[;\s]*$/i;
 const BEGIN_CONCURRENT = "BEGIN IMMEDIATE TRANSACTION concurrent";
 const [FIRST_OF_TYPEORM, BEGIN_OF_TYPEORM] = ["PRAGMA foreign_keys = ON", "BEGIN TRANSACTION"];
 
@@ -41,8 +36,6 @@ const LONGEST_SLEEP_MS = 20;
 // better-sqlite3's busy timeout, and what takes its place where all writers stand in one line.
 const [USUAL_WAIT_MS, WAIT_IN_LINE_MS] = [5000, 30_000];
 
-/** @type {AsyncLocalStorage<Turn>} */
-const turns = new AsyncLocalStorage();
 /** @type {Map<Database.Database, Transaction>} */
 const open = new Map();
 /** @type {WeakSet<object>} */
@@ -77,11 +70,6 @@ const isLent = (db) => "__knexUid" in db;
 function transactions() {
   for (const db of open.keys()) if (!db.inTransaction) open.delete(db);
   return open;
-}
-
-function currentRequest() {
-  const turn = turns.getStore();
-  return turn?.isOver ? undefined : turn?.request;
 }
 
 /**
@@ -144,6 +132,23 @@ function makeWay(db, transaction) {
 const withoutHabit = (db, sql) => (sql === BEGIN_OF_TYPEORM && !mayBeTypeORMs(db) ? "BEGIN" : sql.replace(/^BEGIN;/, "BEGIN ;"));
 
 /**
+ * Runs a statement, whose error may roll the whole transaction back.
+ * @template R
+ * @param {Database.Database} db
+ * @param {() => R} run
+ */
+function noticingLoss(db, run) {
+  const wasOpen = mayBeTypeORMs(db) && db.inTransaction;
+  try {
+    return run();
+  } catch (error) {
+    const standIn = wasOpen && db.open && !db.inTransaction && standInFor(db);
+    if (standIn) exec.call(db, standIn), lost.add(db);
+    throw error;
+  }
+}
+
+/**
  * Runs SQL that is not a plain query.
  * @template R
  * @param {Database.Database} db
@@ -160,6 +165,9 @@ function watch(db, sql, isPrograms, run) {
   if (COMMIT.test(sql) && enclosed.has(db) && enclosed.get(db) === attempts.getStore()) {
     throw new TypeError("a transaction's function can't commit; that is done once it has returned");
   }
+  if (lost.has(db) && db.inTransaction && (!NO_WRITE.test(sql) || COMMIT.test(sql) || RELEASE.test(sql))) {
+    throw busy("an earlier error has rolled the whole transaction back, and nothing of it is saved");
+  }
   const request = currentRequest();
   if (transactions().get(db)?.isAbandoned && !ENDING.test(sql)) db.exec("ROLLBACK");
   const transaction = transactions().get(db);
@@ -175,7 +183,8 @@ function watch(db, sql, isPrograms, run) {
   const takesLock = !transaction && beginning?.takesLock;
   try {
     const keepsText = SAVEPOINT.test(sql) || (sql === BEGIN_OF_TYPEORM && mayBeTypeORMs(db));
-    const result = run(takesLock && !keepsText ? sql.replace(UNNAMED_BEGIN, "BEGIN$1 TRANSACTION locked") : withoutHabit(db, sql));
+    const text = takesLock && !keepsText ? sql.replace(UNNAMED_BEGIN, "BEGIN$1 TRANSACTION locked") : withoutHabit(db, sql);
+    const result = noticingLoss(db, () => run(text));
     if (takesLock && keepsText && db.inTransaction) takeLock(db);
     if (COMMIT.test(sql) && enclosed.has(db) && attempts.getStore()?.db !== db) haveSteppedOut.add(db);
     return result;
@@ -204,6 +213,7 @@ function noteBegin(db, sql, known) {
  */
 function noteEnd(db, beginning) {
   beginning?.end();
+  lost.delete(db);
   if (open.delete(db)) for (const wake of sleepers) wake();
 }
 
@@ -229,7 +239,7 @@ for (const name of ["run", "get", "all", "iterate"]) {
   statements[name] = function (...values) {
     const { database, source } = this;
     lookForTypeORM(database, source);
-    if (this.reader && this.readonly) return noteRead(database), method.apply(this, values);
+    if (this.reader && this.readonly) return noteRead(database), noticingLoss(database, () => method.apply(this, values));
     return watch(database, source, programsStatements.has(this), (sql) => method.apply(sql === source ? this : database.prepare(sql), values));
   };
 }

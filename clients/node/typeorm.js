@@ -4,6 +4,7 @@
 
 const { afterCommit, busy } = require("./errors");
 const { Line, enclosing, goOnInside } = require("./nesting");
+const { NO_WRITE, currentRequest } = require("./requests");
 
 /**
  * @typedef {object} Runner
@@ -14,6 +15,7 @@ const { Line, enclosing, goOnInside } = require("./nesting");
  */
 
 const RUNNER = /[\\/]typeorm[\\/]driver[\\/]better-sqlite3[\\/]BetterSqlite3QueryRunner\.js$/;
+const OF_A_STEP = /^(BEGIN|COMMIT|ROLLBACK|RELEASE|SAVEPOINT|PRAGMA read_uncommitted)\b/;
 
 /**
  * The connections to Pagefold that may be TypeORM's, each with the end of the last step that is under way or waiting.
@@ -43,10 +45,25 @@ const levels = new WeakMap();
  */
 const undone = new WeakMap();
 /**
- * The runners that have asked for a transaction, and so mean no other by their rollback.
- * @type {WeakSet<Runner>}
+ * The runners that have asked for a transaction, and so mean no other by their rollback. Each has its number of starts under way.
+ * @type {WeakMap<Runner, number>}
  */
-const starters = new WeakSet();
+const starters = new WeakMap();
+/**
+ * How many levels a runner had before those starts.
+ * @type {WeakMap<Runner, number>}
+ */
+const bases = new WeakMap();
+/**
+ * How many levels each has committed.
+ * @type {WeakMap<Runner, number>}
+ */
+const commits = new WeakMap();
+/**
+ * The requests under `retry` of which a transaction has had to wait for another.
+ * @type {WeakSet<object>}
+ */
+const overlapping = new WeakSet();
 /** @type {WeakMap<object, Line>} */
 const lines = new WeakMap();
 /**
@@ -54,6 +71,11 @@ const lines = new WeakMap();
  * @type {WeakMap<object, Runner>}
  */
 const starting = new WeakMap();
+/**
+ * The connections whose transaction an error has rolled back. An empty one stands in for it, until TypeORM has rolled back too.
+ * @type {WeakSet<object>}
+ */
+const lost = new WeakSet();
 const LONGEST_WAIT_MS = 10_000;
 const UNDONE = "the transaction began inside another on its connection, and has been rolled back with that";
 
@@ -103,6 +125,7 @@ const STEPS = {
       }
       throw error;
     });
+    commits.set(runner, (commits.get(runner) ?? 0) + 1);
     if (begun.includes(runner)) begun.splice(begun.lastIndexOf(runner), 1);
   },
   async rollbackTransaction(runner, step) {
@@ -117,11 +140,16 @@ const STEPS = {
     // TypeORM would undo the innermost level in place of this one, and tell nobody.
     const inner = begun.slice(begun.lastIndexOf(runner) + 1 || begun.length);
     inner.forEach((it) => undone.set(it, (undone.get(it) ?? 0) + 1));
-    for (let left = inner.length; left > 0; left--) await step();
-    return step().catch((error) => {
-      if (!db.inTransaction) unended.set(db, runner), endLost(runner);
+    const depth = runner.transactionDepth - inner.length;
+    try {
+      for (let left = inner.length; left > 0; left--) await step();
+      return await step();
+    } catch (error) {
+      // A subscriber's write fails in a lost transaction, which must end all the same.
+      if (lost.has(db)) runner.transactionDepth = Math.min(runner.transactionDepth, Math.max(depth - 1, 1));
+      if (!db.inTransaction || (lost.has(db) && depth === 1)) unended.set(db, runner), endLost(runner);
       throw error;
-    });
+    }
   },
 };
 
@@ -133,7 +161,7 @@ const STEPS = {
  */
 function isClear(name, runner, owners) {
   const db = runner.driver.databaseConnection;
-  const begun = (levels.get(db) ?? []).slice(0, runner.transactionDepth);
+  const begun = openLevels(runner);
   if (name === "startTransaction" && !owners.includes(starting.get(db) ?? runner)) return false;
   const innermost = begun.at(-1);
   if (!innermost || !db.inTransaction || unended.has(db) || undone.get(runner)) return true;
@@ -163,6 +191,32 @@ function inTurn(db, step) {
 }
 
 /**
+ * Makes a step once it may go.
+ * @param {object} db
+ * @param {object} kind Those of one kind wait for the same thing.
+ * @param {() => boolean} mayGo
+ * @param {() => Promise<unknown>} step
+ * @param {() => void} [onWaiting]
+ */
+async function inLine(db, kind, mayGo, step, onWaiting) {
+  const line = lines.get(db) ?? new Line();
+  lines.set(db, line);
+  const attempt = () => inTurn(db, async () => mayGo() && step().then(() => true));
+  if (await attempt().finally(() => line.move())) return;
+  onWaiting?.();
+  await line.wait(kind, mayGo, attempt, LONGEST_WAIT_MS);
+}
+
+/**
+ * Those whose transactions have called the running code, and then the runner.
+ * @param {Runner} runner
+ */
+const ownersOf = (runner) => [...(levels.get(runner.driver.databaseConnection) ?? []).filter((it) => enclosing.getStore()?.includes(it)), runner];
+
+/** @param {Runner} runner */
+const openLevels = (runner) => (levels.get(runner.driver.databaseConnection) ?? []).slice(0, runner.transactionDepth);
+
+/**
  * @param {string} name
  * @param {Step} step
  * @param {(typeof STEPS)[string]} around
@@ -172,39 +226,89 @@ function wrap(name, step, around) {
   return function (...args) {
     const db = this.driver.databaseConnection;
     if (!lastSteps.has(db)) return step.apply(this, args);
-    const line = lines.get(db) ?? new Line();
-    lines.set(db, line);
-    const owners = [...(levels.get(db) ?? []).filter((it) => enclosing.getStore()?.includes(it)), this];
-    const mayGo = () => isClear(name, this, owners);
-    const attempt = () => inTurn(db, async () => mayGo() && around(this, () => step.apply(this, args)).then(() => true));
+    const owners = ownersOf(this);
+    const run = () => around(this, () => step.apply(this, args));
+    if (name !== "startTransaction") return enclosing.run(owners, () => inLine(db, run, () => isClear(name, this, owners), run));
+    // A start that comes before the same runner's last one has returned is no part of that.
+    const ownLevels = () => openLevels(this).filter((it) => it === this).length;
+    const most = starters.get(this) && !enclosing.getStore()?.includes(this) ? (bases.get(this) ?? 0) : Infinity;
+    if (!starters.get(this)) bases.set(this, ownLevels());
+    const mayGo = () => ownLevels() <= most && isClear(name, this, owners);
     // The first starts of runners that were called from the same transaction all wait for the same thing.
-    const kind = name === "startTransaction" && !starters.has(this) ? (owners.at(-2) ?? db) : mayGo;
-    const take = async () => {
-      if (!(await attempt().finally(() => line.move()))) await line.wait(kind, mayGo, attempt, LONGEST_WAIT_MS);
-    };
-    if (name !== "startTransaction") return enclosing.run(owners, take);
-    starters.add(this);
-    return goOnInside(owners, take);
+    const kind = starters.has(this) ? mayGo : (owners.at(-2) ?? db);
+    const request = currentRequest();
+    const count = (/** @type {number} */ more) => starters.set(this, (starters.get(this) ?? 0) + more);
+    count(1);
+    return goOnInside(owners, () => inLine(db, kind, mayGo, run, () => request && overlapping.add(request)).finally(() => count(-1)));
   };
 }
 
 /**
- * Gives each transaction that a manager nests a runner of its own, so that those which overlap take turns.
+ * Whether the running code is known to be no part of whichever transaction is open, unless it is one of its owners.
+ * Any other joins that as on a local file, since it may be a queue's job that the transaction awaits.
+ */
+const isOverlapping = () => overlapping.has(currentRequest() ?? {});
+
+/**
+ * Stands in for a runner's `query`. A write waits while another's level is open, with which it could be rolled back.
+ * @param {Runner} runner
+ * @param {Step} query
+ * @param {unknown[]} args
+ */
+async function queryInOwnLevel(runner, query, args) {
+  const [db, sql, owners] = [runner.driver.databaseConnection, String(args[0]), ownersOf(runner)];
+  const home = openLevels(runner).filter((it) => owners.includes(it)).at(-1);
+  if (OF_A_STEP.test(sql) || !(home || isOverlapping())) return query.apply(runner, args);
+  const isWrite = !NO_WRITE.test(sql);
+  const committed = home && commits.get(home);
+  let hasWaited = false;
+  const isHomeless = () => hasWaited && home !== undefined && !openLevels(runner).includes(home) && commits.get(home) === committed;
+  const mayGo = () => !isWrite || isHomeless() || isClear("startTransaction", runner, owners);
+  /** @type {unknown} */
+  let result;
+  const send = async () => {
+    if (isHomeless() || undone.get(runner)) throw busy(UNDONE);
+    result = await query.apply(runner, args);
+  };
+  // A read takes its turn too, and so stays behind the writes before it.
+  await inLine(db, home ?? db, mayGo, send, () => (hasWaited = true));
+  return result;
+}
+
+/**
+ * Gives each transaction that a manager nests, or begins beside another of its own, a runner to itself. They then take turns.
  * @param {any} manager
  * @param {Runner} runner
  */
 function nestApart(manager, runner) {
   const plain = manager?.transaction;
   if (!plain) return manager;
-  const isOpen = () => levels.get(runner.driver.databaseConnection)?.slice(0, runner.transactionDepth).includes(runner);
+  const isOpen = () => openLevels(runner).includes(runner);
+  const apart = (/** @type {unknown[]} */ ...args) => plain.apply((manager.dataSource ?? manager.connection).createEntityManager(), args);
+  let isInUse = false;
   manager.transaction = (/** @type {unknown[]} */ ...args) => {
     const work = args.at(-1);
-    if (!isOpen() || typeof work !== "function") return plain.apply(manager, args);
+    if (typeof work !== "function") return plain.apply(manager, args);
+    if (isInUse && !(isOpen() && enclosing.getStore()?.includes(runner))) return apart(...args);
+    if (!isOpen()) return (isInUse = true), plain.apply(manager, args).finally(() => (isInUse = false));
     const inside = (/** @type {unknown} */ its) => (isOpen() ? work(its) : Promise.reject(busy(UNDONE)));
-    const source = manager.dataSource ?? manager.connection;
-    return enclosing.run([...(enclosing.getStore() ?? []), runner], () => plain.call(source.createEntityManager(), ...args.slice(0, -1), inside));
+    return enclosing.run([...(enclosing.getStore() ?? []), runner], () => apart(...args.slice(0, -1), inside));
   };
   return manager;
+}
+
+/**
+ * A nested transaction's manager as the program sees it. Its runner is the outermost one's, as is that of its events.
+ * @param {object} manager
+ * @param {Runner} outermost
+ */
+function showingRunner(manager, outermost) {
+  return new Proxy(manager, {
+    get(_, name) {
+      const value = name === "queryRunner" ? outermost : Reflect.get(manager, name);
+      return typeof value === "function" && name !== "constructor" ? value.bind(manager) : value;
+    },
+  });
 }
 
 /**
@@ -216,19 +320,21 @@ function tellCallersApart(drivers) {
   drivers.createQueryRunner = function (...args) {
     const runner = createQueryRunner.apply(this, args);
     if (!lastSteps.has(runner.driver.databaseConnection)) return runner;
-    /** @type {unknown} */
+    /** @type {object | undefined} */
     let manager;
     /** @type {Runner} */
     const proxy = new Proxy(runner, {
       get(_, name) {
         if (name === "query" && undone.get(proxy)) return () => Promise.reject(busy(UNDONE));
-        if (name === "broadcaster") {
-          // Subscribers match events by their runner. One that has only joined a transaction gets no event at its end.
-          const begun = levels.get(runner.driver.databaseConnection) ?? [];
-          const owner = runner.transactionDepth === 0 || begun.includes(proxy) ? proxy : (begun[0] ?? proxy);
-          return Object.create(Reflect.get(runner, name), { queryRunner: { value: owner } });
-        }
-        return (name === "manager" && manager) || Reflect.get(runner, name);
+        const value = (name === "manager" && manager) || Reflect.get(runner, name);
+        if (name === "query") return (/** @type {unknown[]} */ ...args) => queryInOwnLevel(proxy, value, args);
+        // `save` then begins a transaction of its own.
+        if (name === "isTransactionActive" && isOverlapping()) return value && ownersOf(proxy).some((it) => openLevels(runner).includes(it));
+        if (name !== "broadcaster" && name !== "manager") return value;
+        // Subscribers match events by their runner, and on a local file all in one transaction have the same.
+        const begun = openLevels(runner);
+        if (name === "broadcaster") return Object.create(value, { queryRunner: { value: begun[0] ?? proxy } });
+        return value && begun.indexOf(proxy) > 0 ? showingRunner(value, begun[0]) : value;
       },
       set(_, name, value) {
         if (name === "manager") manager = nestApart(value, proxy);
@@ -282,7 +388,19 @@ function watchTypeORM(db) {
   awaitDriver();
 }
 
+/**
+ * Comes when an error has rolled a transaction back. If that is TypeORM's, its next SAVEPOINT would begin one that nobody ends,
+ * and its COMMIT would confirm that. So this says how to begin an empty one with the same levels.
+ * @param {object} db
+ */
+function standInFor(db) {
+  const depth = levels.get(db)?.[0]?.transactionDepth ?? 0;
+  if (depth === 0 && !starting.has(db)) return undefined;
+  // One more, since TypeORM counts a level only after it has begun.
+  return ["BEGIN TRANSACTION readonly", ...Array.from({ length: depth }, (_, it) => `SAVEPOINT typeorm_${it + 1}`)].join("; ");
+}
+
 /** @param {object} db */
 const mayBeTypeORMs = (db) => lastSteps.has(db);
 
-module.exports = { mayBeTypeORMs, watchTypeORM };
+module.exports = { lost, mayBeTypeORMs, standInFor, watchTypeORM };

@@ -12,3 +12,4 @@
 
 **Still open.** The scripts in which a function waits for an older worker, since nothing tells that from another request. `greenlet_takes_functions_lock` could be cured in the class of
 `pagefold.connect`'s connections, and `reading_command_waits_for_its_threads` by the same sign of waiting. Neither was tried.
+A write on a bare connection can't be put off, since its caller does not await, so two processes can still stop each other that way (`bare_writes_of_two_databases_deadlock`).

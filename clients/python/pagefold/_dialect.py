@@ -61,13 +61,8 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
             # SQLite ignores it in a transaction. On a local file all before it would be saved by now.
             _commit(db)
         elif not (db.in_transaction or _STANDS_ALONE.match(sql)):
-            may_only_read = not (transaction.is_block or _locking.is_write(sql))
             with _locking.naming(transaction.name) if transaction.name else nullcontext():
-                begin = _locking.prepare(db, "BEGIN", may_only_read)
-            sqlite3.Cursor(db).execute(begin)
-            if begin == _locking.BEGIN_BESIDE_OWN_LOCK:
-                # A first query that has usually led to a write would wait its turn, behind that lock. This never waits.
-                _locking.ask(db, "PRAGMA schema_version")
+                _locking.begin(db, may_only_read=not (transaction.is_block or _locking.is_write(sql)))
         transaction.is_early = transaction.is_early and not _BEGINS_ON_A_FILE.match(sql)
     sql = _attempt.prepare(db, sql)
     if transaction and transaction.name == "concurrent" and _locking.is_write(sql) and not _locking.has_lock(db):

@@ -169,6 +169,15 @@ def prepare(db: sqlite3.Connection, sql: str, may_only_read: bool = False) -> st
     return sql
 
 
+def begin(db: sqlite3.Connection, may_only_read: bool) -> None:
+    """Begins a transaction that the driver would begin only at its first write."""
+    sql = prepare(db, "BEGIN", may_only_read)
+    sqlite3.Cursor(db).execute(sql)
+    if sql == BEGIN_BESIDE_OWN_LOCK:
+        # A first query that has usually led to a write would wait its turn, behind that lock. This never waits.
+        ask(db, "PRAGMA schema_version")
+
+
 def note_holder(db: sqlite3.Connection, has_lock: bool = True) -> None:
     wait_for_greenlets(db)
     if _owner.get() is None:

@@ -14,7 +14,7 @@ from collections import deque
 from typing import IO, Any, Self
 from weakref import WeakSet
 
-from . import _attempt, _locking
+from . import _attempt, _ended, _locking
 
 _ROWS_IN_A_BATCH = 1000
 _BYTES_IN_MEMORY = 2 << 20
@@ -97,7 +97,7 @@ class SpoolingCursor(sqlite3.Cursor):
         return list(self) if self._rest else super().fetchall()
 
 
-class _Cursor(SpoolingCursor):
+class _Cursor(SpoolingCursor, _ended.Cursor):
     def execute(self, sql: str, parameters: Any = (), /) -> Self:
         db, others = self.connection, self._leave()
         _attempt.note_use(db)
@@ -136,7 +136,7 @@ class _Cursor(SpoolingCursor):
         return self.connection.open_cursors
 
 
-class Connection(sqlite3.Connection):
+class Connection(_ended.Connection):
     """Saves a lone write before it gives any of its rows, and lets no open query keep one from being saved."""
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
@@ -150,3 +150,9 @@ class Connection(sqlite3.Connection):
 
     def execute(self, sql: str, parameters: Any = (), /) -> Any:
         return self.cursor().execute(sql, parameters)
+
+    def executemany(self, sql: str, parameters: Any, /) -> Any:
+        return self.cursor().executemany(sql, parameters)
+
+    def executescript(self, script: str, /) -> Any:
+        return self.cursor().executescript(script)

@@ -126,6 +126,40 @@ test("its requests and their jobs, all begun at once, are each saved or not by t
   assert.deepEqual(column("SELECT buyer FROM sales ORDER BY id"), ["a", "b", "c", "d"]);
 });
 
+test("whatever TypeORM's callers are told is saved, however their transactions, saves and writes overlap and fail", async () => {
+  const source = await openTypeORM();
+  let [seed, count] = [1, 0];
+  const below = (most) => (seed = (seed * 48271) % 2147483647) % most;
+  const pause = async () => {
+    for (let left = below(3); left > 0; left--) await (below(2) ? new Promise(setImmediate) : null);
+  };
+  // Each gives the names that it has been told are saved.
+  const write = async (manager) => {
+    const buyer = `n${count++}`;
+    await (below(2) ? manager.save("sales", { buyer }) : manager.query("INSERT INTO sales(buyer) VALUES (?)", [buyer]));
+    return [buyer];
+  };
+  const nest = (manager, depth) => manager.transaction(async (its) => {
+    const saved = await several(its, depth + 1);
+    if (below(30) === 0) await its.query("INSERT OR ROLLBACK INTO stock VALUES (1, 0)").catch(() => {});
+    assert.ok(below(4));
+    return saved;
+  });
+  const caller = async (manager, depth) => {
+    const which = () => (below(3) ? manager : source.manager);
+    const first = await (depth === 0 || (depth < 3 && below(2)) ? nest(which(), depth) : write(which())).catch(() => []);
+    return [...first, ...(await pause().then(() => write(depth ? which() : source.manager)).catch(() => []))];
+  };
+  const several = async (manager, depth) => (await Promise.all([0, 1, 2].map(() => caller(manager, depth)))).flat();
+  for (let round = 0; round < 40; round++) {
+    const manager = round % 2 ? source.manager : source.createQueryRunner().manager;
+    const told = await retry(several)(manager, 0);
+    assert.deepEqual(column("SELECT buyer FROM sales").sort(), told.sort());
+    assert.equal(source.driver.databaseConnection.inTransaction, false);
+    db.exec("DELETE FROM sales");
+  }
+});
+
 test("a query runner with no catch is committed though others write meanwhile, and leaves no lock behind", async () => {
   const source = await openTypeORM();
   const runner = source.createQueryRunner();

@@ -204,6 +204,47 @@ test("TypeORM's commit waits for a transaction that its own code has left runnin
   assert.deepEqual(column("SELECT * FROM log"), [1]);
 });
 
+test("TypeORM's starts that overlap on one runner take turns", async () => {
+  const runner = (await openTypeORM()).createQueryRunner();
+  await Promise.all([0, 1, 2].map(async (n) => {
+    await runner.startTransaction();
+    await runner.query(`INSERT INTO log VALUES (${n})`);
+    await (n === 1 ? runner.rollbackTransaction() : runner.commitTransaction());
+  }));
+  assert.deepEqual(column("SELECT * FROM log"), [0, 2]);
+});
+
+test("TypeORM gets over an error that has ended its transaction, though a subscriber writes as it rolls back", async () => {
+  const source = await openTypeORM();
+  const subscriber = { beforeTransactionRollback: ({ manager }) => manager.query("INSERT INTO log VALUES (2)") };
+  source.subscribers.push(subscriber);
+  const item = (it) => it.transaction((its) => its.query(ENDS_TRANSACTION)).catch(() => {});
+  await assert.rejects(source.transaction(async (it) => (await it.query("INSERT INTO log VALUES (1)"), item(it))), pagefold.isBusy);
+  await source.transaction((it) => it.query("INSERT INTO log VALUES (3)"));
+  assert.deepEqual(column("SELECT * FROM log"), [3]);
+});
+
+test("a TypeORM write that waits for a nested transaction fails if its own is rolled back meanwhile", async () => {
+  const source = await openTypeORM();
+  let write;
+  await assert.rejects(source.transaction(async (outer) => {
+    await new Promise((begun) => outer.transaction(async () => (begun(), await nextTurn(), nextTurn())).catch(() => {}));
+    write = outer.query("INSERT INTO log VALUES (1)").then(() => "saved", () => "failed");
+    await nextTurn();
+    assert.fail("declined");
+  }));
+  assert.deepEqual([await write, column("SELECT * FROM log")], ["failed", []]);
+});
+
+test("a TypeORM subscriber may write in each step, and a nested manager has its events' runner", async () => {
+  const source = await openTypeORM();
+  const runners = new Set();
+  const note = ({ manager, queryRunner }) => (runners.add(queryRunner), manager.query("INSERT INTO log VALUES (1)"));
+  source.subscribers.push({ afterTransactionStart: note, afterInsert: note, beforeTransactionCommit: note, afterTransactionCommit: note });
+  await source.transaction((outer) => outer.transaction((it) => (runners.add(it.queryRunner), it.save("sales", { buyer: "me" }))));
+  assert.deepEqual([runners.size, column("SELECT count(*) FROM log")], [1, [7]]);
+});
+
 test("a late ROLLBACK fails once a write has been saved, and before TypeORM's none is", async () => {
   tally.expectedLosses = 1;
   const loseAndWrite = (on) => {

@@ -142,6 +142,18 @@ class Django(Case):
             serve(lambda _, block=block: save_each(block))
             self.assertEqual(column("SELECT buyer FROM sales"), [f"me{n + 1}" for n in range(6)])
 
+    def test_with_autocommit_off_a_read_takes_the_lock_and_what_stood_alone_still_does(self):
+        transaction.set_autocommit(False)
+        try:
+            self.sell(execute)
+            transaction.commit()
+            Stock.objects.count(), execute("CREATE TABLE alone(n)"), Stock.objects.count(), execute("VACUUM")
+            self.assertEqual(column("SELECT count(*) FROM alone"), [0])
+        finally:
+            transaction.rollback(), transaction.set_autocommit(True)
+        execute("DROP TABLE alone")
+        self.assert_sold_once(calls=1)
+
     def test_a_cursor_whose_rows_were_put_aside_gives_each_once_and_can_be_used_again(self):
         cursor = connection.cursor()
         cursor.execute("WITH n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n LIMIT 2500) SELECT i FROM n, stock")

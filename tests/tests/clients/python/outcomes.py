@@ -104,6 +104,40 @@ class Bare(Outcomes):
             self.assertRaisesRegex(sqlite3.OperationalError, "only a part", pagefold.transaction, self.db, work)
 
 
+class CaughtError(Case):
+    """SQLite rolls the whole transaction back if a write is interrupted, as it does in an outage."""
+
+    def each_lost(self, begin="BEGIN"):
+        for level in "", None:
+            self.setUp()
+            db = pagefold.connect("shop", isolation_level=level)
+            db.create_function("stop", 0, db.interrupt)
+            db.execute(begin), db.execute("INSERT INTO log VALUES (1)")
+            self.assertRaises(sqlite3.OperationalError, db.execute, "INSERT INTO log SELECT stop() FROM stock, sqlite_schema")
+            yield db
+
+    def test_no_later_part_is_saved_and_the_commit_fails_once(self):
+        for commit in "db.commit()", "db.__exit__(None, None, None)", "db.execute('COMMIT')", "db.executescript('')":
+            for db in self.each_lost():
+                with suppress(sqlite3.OperationalError):
+                    db.executemany("INSERT INTO log VALUES (?)", [[2]])
+                self.assertRaisesRegex(sqlite3.OperationalError, "nothing is saved", eval, commit, {"db": db})
+                db.execute("INSERT INTO log VALUES (3)"), db.commit()
+                self.assertEqual(column("SELECT * FROM log"), [3])
+
+    def test_a_rollback_or_a_new_transaction_gets_over_it(self):
+        for end in "db.in_transaction and db.rollback()", "db.execute('ROLLBACK')", "db.execute('BEGIN')":
+            for db in self.each_lost():
+                eval(end, {"db": db})
+                db.execute("INSERT INTO log VALUES (3)"), db.commit()
+                self.assertEqual(column("SELECT * FROM log"), [3])
+
+    def test_one_that_a_savepoint_has_begun_needs_neither(self):
+        for db in self.each_lost("SAVEPOINT whole"):
+            db.execute("SAVEPOINT whole"), db.execute("INSERT INTO log VALUES (3)"), db.execute("RELEASE whole")
+            self.assertEqual(column("SELECT * FROM log"), [3])
+
+
 class Migration(Case):
     def test_one_that_alters_a_table_and_drops_it_unseen_is_checked(self):
         db = pagefold.connect("shop")
