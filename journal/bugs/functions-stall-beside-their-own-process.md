@@ -11,5 +11,5 @@
 **Cost.** A holder stands back for up to 1 s. So does a job's session, which then reads without the lock, as before. A backup's last step can stop the event loop for the whole copy.
 
 **Still open.** The scripts in which a function waits for an older worker, since nothing tells that from another request. `greenlet_takes_functions_lock` could be cured in the class of
-`pagefold.connect`'s connections, and `reading_command_waits_for_its_threads` by the same sign of waiting. Neither was tried.
+`pagefold.connect`'s connections, and `reading_command_waits_for_its_threads` by the same sign of waiting. Neither was tried: the first would stall a function that waits for that very greenlet.
 A write on a bare connection can't be put off, since its caller does not await, so two processes can still stop each other that way (`bare_writes_of_two_databases_deadlock`).
