@@ -682,6 +682,10 @@ impl PackStore for Marked {
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
+        if self.store.may_be_left_in_first_cell(name).await? {
+            let in_first = format!("{}/", Locator::start_of(0));
+            return self.guard(&in_first, self.guard(name, self.store.delete(name))).await;
+        }
         // In a bare mount point every delete succeeds.
         if self.may_be_unmounted() {
             return self.guard(name, self.store.delete(name)).await;

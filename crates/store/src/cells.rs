@@ -274,6 +274,10 @@ impl PackStore for Cells {
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
         if let Some(cell) = self.cell_of(folder_of(name)) {
+            if self.may_be_left_in_first_cell(name).await? {
+                self.change(FIRST, |store| store.delete(name)).await?;
+                self.delete_late_copies(FIRST, name).await?;
+            }
             self.change(cell, |store| store.delete(name)).await?;
             return self.delete_late_copies(cell, name).await;
         }
@@ -301,6 +305,14 @@ impl PackStore for Cells {
     async fn successors(&self, group: u16) -> Result<Vec<u16>, PackError> {
         let cells = self.after(self.cell_of_group(group)).await?;
         Ok(cells.into_iter().filter_map(|cell| self.group_in(cell)).collect())
+    }
+
+    async fn may_be_left_in_first_cell(&self, name: &str) -> Result<bool, PackError> {
+        let home = name.split('/').next().filter(|_| name.ends_with(".pack"));
+        let Some(cell) = home.and_then(|it| self.cell_of(it)).filter(|it| *it != FIRST) else {
+            return Ok(false);
+        };
+        Ok(self.cells[cell].store()?.get_range(name, 0..1).await.is_err())
     }
 
     fn may_be_unmounted(&self) -> bool {
@@ -351,6 +363,9 @@ mod tests {
         there.put("0001000000000def/1-1/1.pack.part0", "part".into()).await.unwrap();
         there.put_back("0001000000000def/1-1/1.pack", "mended".into()).await.unwrap();
         assert_eq!(there.list("0001000000000def").await.unwrap().len(), 3);
+
+        there.delete("0001000000000def/1-1/0.pack").await.unwrap();
+        assert_eq!(there.list("0001000000000def").await.unwrap().len(), 2);
 
         let without_first =
             Cells::open(&format!("s3://?\n{}", second.display()), 1, Locator::default()).unwrap();

@@ -120,6 +120,11 @@ pub trait PackStore: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// Whether this is a pack that its own cell does not give, and that the first may have from before there was such a cell.
+    async fn may_be_left_in_first_cell(&self, _name: &str) -> Result<bool, PackError> {
+        Ok(false)
+    }
+
     /// Which of those has a commit group's packs.
     fn cell_of_group(&self, _group: u16) -> usize {
         0

@@ -1,12 +1,18 @@
 """A purge in a promoted follower succeeds, and leaves the row in a live fork that never had it. Promise: erasure.md
 ("each byte that no kept version has"). Cause: `follow` gives the fork a copy of its parent's pack, and its owner has yet to shed
-the later versions. To have it stay that new, it is copied as dropped, and brought back just before the purge.
-Control: the fork is purged by name too.
+the later versions. To have it stay that new, it is copied as dropped, and its folder is read-only during a first purge, which must fail.
+Control: that folder can be written.
 """
 
+import json
 import os
 import pathlib
+import subprocess
+import sys
 import time
+
+if "OWN_MOUNTS" not in os.environ:
+    os.execvpe("unshare", ["unshare", "--mount", sys.executable, *sys.argv], dict(os.environ, OWN_MOUNTS="1"))
 
 from lib import CONTROL, TMP, follow, give_up, must, say, serve, verdict, wait_for, write
 
@@ -37,8 +43,13 @@ if not traces("follower/packs"):
 write(url, "shop", "DELETE FROM t")
 must(url, "retention", "shop", "1s")
 time.sleep(2)
+folder = f"{TMP}/follower/packs/" + json.loads(must(url, "list", "--dropped", "--json"))[0]["id"]
+CONTROL or subprocess.run(["mount", "--bind", "-o", "ro", folder, folder], check=True)
 must(url, "undrop", "audit")
-purged = say(url, "gc", "shop", "--purge").returncode == 0
-CONTROL and must(url, "gc", "audit", "--purge")
-left = traces("follower/packs")
-verdict(not purged or bool(left), f"after the purge, the row is in {left}")
+os.environ["PAGEFOLD_TIMEOUT"] = "5"
+left = say(url, "gc", "shop", "--purge").returncode == 0 and traces("follower/packs")
+del os.environ["PAGEFOLD_TIMEOUT"]
+CONTROL or subprocess.run(["umount", "--lazy", folder], check=True)
+must(url, "gc", "shop", "--purge")
+left = left or traces("follower/packs")
+verdict(bool(left), f"after a purge that has succeeded, the row is in {left}")
