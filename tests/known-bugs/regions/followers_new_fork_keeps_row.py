@@ -1,7 +1,7 @@
 """A purge in a promoted follower succeeds, and leaves the row in a live fork that never had it. Promise: erasure.md
 ("each byte that no kept version has"). Cause: `follow` gives the fork a copy of its parent's pack, and its owner has yet to shed
-the later versions. To have it stay that new, it is copied as dropped, and its folder is read-only during a first purge, which must fail.
-Control: that folder can be written.
+the later versions. To have it stay that new, it is copied as dropped, and its folder is read-only during a first purge,
+which must fail. Control: that folder can be written.
 """
 
 import json
