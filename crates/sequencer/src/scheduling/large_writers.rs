@@ -62,11 +62,15 @@ impl Scheduler {
         excused.into_iter().for_each(|id| self.note_heartbeat(id, now));
     }
 
-    /// Gives a writer whose link has ended a short time to come back, and says so, if it would.
+    /// Gives a writer whose link has ended a short time to come back, and says so, if it would. A link can end twice,
+    /// with its token and as it closes, which gives no more time.
     pub fn awaits_reconnection(&mut self, id: WriterId, now: Instant) -> bool {
         let is_large = self.large_writers().any(|it| it == id);
-        let writer = self.writers.get_mut(&id).filter(|it| is_large && it.presence == Presence::Beating);
-        writer.map(|it| it.presence = Presence::Awaited(now + RECONNECT_TIMEOUT)).is_some()
+        let Some(writer) = self.writers.get_mut(&id).filter(|_| is_large) else { return false };
+        if writer.presence == Presence::Beating {
+            writer.presence = Presence::Awaited(now + RECONNECT_TIMEOUT);
+        }
+        matches!(writer.presence, Presence::Awaited(_))
     }
 
     /// For the next owner, the handle of each with its trees. One that has none has the whole database.
