@@ -154,8 +154,8 @@ impl Abort {
         self.unreported.get_or_insert_with(|| abandoned(reason));
     }
 
-    /// The same for a `COMMIT`, whose own error tells of it.
-    pub fn note_rollback_at_commit(&mut self, reason: Error) {
+    /// The same for a statement whose own error tells of it, such as `COMMIT`.
+    pub fn note_reported_rollback(&mut self, reason: Error) {
         self.lost = Some(reason);
     }
 

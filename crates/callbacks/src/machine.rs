@@ -60,6 +60,10 @@ pub struct Machine<H: HostView> {
     is_thought_open: bool,
     /// Whether a statement has since started outside any transaction. It may have been a `SAVEPOINT`.
     has_left_transaction: bool,
+    /// Whether the application has said `BEGIN`, and has since started nothing that ends or replaces that transaction.
+    has_begun: bool,
+    /// Whether a `ROLLBACK TO` has told it that this transaction goes on, though it had failed.
+    is_told_open: bool,
     /// Whether an inner `RELEASE` has failed. SQLite drops the savepoint before it lets its modules write.
     has_lost_savepoint: bool,
     /// What a write or a commit has failed with, if SQLite then rolls back.
@@ -118,6 +122,8 @@ impl<H: HostView> Default for Machine<H> {
             needs_late_rollback: false,
             is_thought_open: false,
             has_left_transaction: false,
+            has_begun: false,
+            is_told_open: false,
             has_lost_savepoint: false,
             refusal: None,
             is_outlived: false,
@@ -142,6 +148,7 @@ impl<H: HostView> Machine<H> {
     pub fn note_unheard_spell(&mut self, host: &H) {
         (self.stepping, self.relayed_commit) = (None, None);
         self.abort.note_unheard_spell(host);
+        (self.has_begun, self.is_told_open) = (false, false);
     }
 
     /// It is back, and will be told of the end of each running statement.
@@ -262,6 +269,7 @@ impl<H: HostView> Machine<H> {
     /// That must find an empty one to roll back. A driver whose `ROLLBACK` fails may believe for ever that it is inside a
     /// transaction, and never commit again. What is left open by `ROLLBACK TO` can't commit.
     pub fn stand_in(&mut self, host: &H, statement: H::Statement<'_>) -> Option<Vec<u8>> {
+        self.follow_transaction(host, statement);
         // It would undo a write that is open, and may have given its row.
         let is_late = self.is_rollback_owed && host.autocommit() && statement.rolls_back();
         if !is_late || host.running().any(StatementView::writes) {
@@ -270,6 +278,29 @@ impl<H: HostView> Machine<H> {
         let Some(name) = sql::savepoint(statement.sql()?) else { return Some(b"BEGIN".into()) };
         self.abort.note_emptied(Error::Busy(ROLLED_BACK.into()));
         Some([b"BEGIN; SAVEPOINT ", name].concat())
+    }
+
+    /// One of the application's statements is starting. It believes that it has ended its transaction even if that fails.
+    fn follow_transaction(&mut self, host: &H, statement: H::Statement<'_>) {
+        let ends = statement.has_verb(&["commit", "end"])
+            || statement.rolls_back() && !statement.rolls_back_to_savepoint();
+        if ends || statement.begins() || host.autocommit() && statement.has_verb(&["savepoint"]) {
+            (self.has_begun, self.is_told_open) = (statement.begins(), false);
+        }
+    }
+
+    /// One has ended, and may have taken the failed transaction with it. An application that has been told that its own goes on
+    /// takes any error for that of one savepoint. So it is given an empty one, or its next `SAVEPOINT` would begin one that commits.
+    pub fn keep_stand_in(&mut self, host: &H, ended: H::Statement<'_>) -> Option<Recovery> {
+        let has_failed = self.abort.reason().is_some() || self.abort.is_standing_in();
+        self.is_told_open |=
+            has_failed && self.has_begun && !host.autocommit() && ended.rolls_back_to_savepoint();
+        let is_due =
+            self.is_told_open && host.autocommit() && host.running().all(StatementView::is_waiting_query);
+        is_due.then(|| {
+            self.abort.note_reported_rollback(Error::Busy(ROLLED_BACK.into()));
+            Recovery::Reopen
+        })
     }
 
     /// Something has been refused that is no use of a page, such as a pragma. If a write has asked for it, SQLite may
@@ -512,7 +543,7 @@ impl<H: HostView> Machine<H> {
         let may_be_busy = Failure::of(&reason, During::Nested).code == codes::BUSY_SNAPSHOT;
         let is_heard = host.running().any(|it| it.commits() && self.stepping == Some(it.id()));
         if is_unasked && may_be_busy && is_heard && host.is_committing() && !is_releasing_outermost(host) {
-            self.abort.note_rollback_at_commit(reason);
+            self.abort.note_reported_rollback(reason);
         }
     }
 
@@ -880,7 +911,7 @@ impl<H: HostView> Machine<H> {
             // After a `RELEASE`, SQLite leaves one open by itself.
             match is_releasing_outermost(host) {
                 true => self.abort.note_emptied(reason),
-                false => self.abort.note_rollback_at_commit(reason),
+                false => self.abort.note_reported_rollback(reason),
             }
             return failure;
         }

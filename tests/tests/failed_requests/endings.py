@@ -7,6 +7,7 @@ import ctypes
 import itertools
 import os
 import sys
+from contextlib import closing
 from sqlite3 import SQLITE_BUSY, SQLITE_INTERRUPT
 
 import cases
@@ -59,6 +60,64 @@ def an_unheard_commit_fails_after_a_late_rollback_to_a_savepoint():
         assert failure_of(db, "ROLLBACK TO s") == 0
         db.set_trace_callback(len)
         assert failure_of(db, "ROLLBACK TO s") == 0 and failure_of(db, "COMMIT")
+
+
+def no_later_savepoint_commits_after_a_late_rollback_to_one():
+    item, undo = ("SAVEPOINT item", ADD, "RELEASE item"), ("ROLLBACK TO item", "RELEASE item")
+    laters = item * 3, (item + undo) * 3, (ADD, HALVES, "PRAGMA user_version", "CREATE TABLE more(n)") * 2
+    for kind, query, later, ending in itertools.product(
+        (cases.Kind.PLAIN, cases.Kind.LOGGED), (cases.NOTHING, "VALUES (1), (2), (3)"), laters, ("commit", "rollback")
+    ):
+        with clients(LOG, kind) as (db, other):
+            assert failure_of(db, HALVES, "BEGIN", "SAVEPOINT item") == 0
+            cases.proxy.arm(Fault.OUTAGE, 0)
+            assert failure_of(db, FIRST_HALF) and not db.in_transaction
+            cases.proxy.disarm()
+            with closing(db.execute(query)):
+                assert failure_of(db, "ROLLBACK TO item") == 0
+                for sql in later:
+                    failure_of(db, sql)
+                    assert db.in_transaction and added(other) == 0, (kind, query, sql)
+                assert bool(failure_of(db, ending)) == (ending == "commit") and not db.in_transaction
+            assert added(other) == 0 and cases.succeeds_soon(db, *item) and added(other) == 1, (kind, query, later, ending)
+
+
+def no_later_savepoint_commits_after_a_busy_one_was_rolled_back_to():
+    template, failures = SCENARIOS["flushes"]().template, 0
+    for k in every_k():
+        with clients(template) as (db, other):
+            assert failure_of(db, "BEGIN", "SAVEPOINT item") == 0
+            cases.proxy.arm(Fault.REFUSAL, k)
+            code = failure_of(db, ADD_NOTE)
+            cases.proxy.disarm()
+            if code:
+                failures += code & 0xFF == SQLITE_BUSY
+                assert failure_of(db, "ROLLBACK TO item") == 0
+                failure_of(db, "RELEASE item")
+                saved = [failure_of(db, "SAVEPOINT item", FIRST_HALF, "RELEASE item") for _ in range(3)].count(0)
+                assert other.execute(HALVES).fetchall() == [(0, 0)] and db.in_transaction, k
+                assert saved or failure_of(db, "commit"), k
+    assert failures
+
+
+def a_program_that_begins_with_a_savepoint_needs_no_rollback_after_a_late_one():
+    with clients(LOG) as (db, other):
+        assert failure_of(db, "SAVEPOINT s", FIRST_HALF) == failure_of(other, FIRST_HALF) == 0
+        assert failure_of(db, "RELEASE s") == SQLITE_BUSY and failure_of(db, HALVES) == SQLITE_INTERRUPT
+        assert failure_of(db, "ROLLBACK TO s") == 0 and failure_of(db, "RELEASE s")
+        assert failure_of(db, "SAVEPOINT s", ADD, "RELEASE s") == 0 and added(other) == 1
+
+
+def an_unheard_rollback_ends_what_a_late_rollback_to_has_left():
+    with clients(LOG) as (db, other):
+        assert failure_of(db, HALVES, "BEGIN", "SAVEPOINT item") == 0
+        cases.proxy.arm(Fault.OUTAGE, 0)
+        assert failure_of(db, FIRST_HALF)
+        cases.proxy.disarm()
+        assert failure_of(db, "ROLLBACK TO item") == 0
+        db.set_trace_callback(len)
+        assert failure_of(db, "ROLLBACK") == 0 and not db.in_transaction
+        assert cases.succeeds_soon(db, ADD) and added(other) == 1
 
 
 def an_unheard_commit_fails_in_plain_mode_too():

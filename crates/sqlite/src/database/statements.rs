@@ -5,7 +5,7 @@ use pagefold_client::{Error, Obstacle, Purpose, Statements, Writers, may_show_se
 
 use super::Database;
 use crate::attached::PADDED;
-use crate::file::Contents;
+use crate::file::{Contents, is_applications_statement};
 use crate::hearing;
 use crate::host::{Host, Statement};
 use crate::{ffi, obstacle, purpose};
@@ -142,7 +142,7 @@ impl Database {
     fn watch_for_unsaved(&mut self, host: &Host, statement: Statement<'_>) {
         if self.machine.is_writing() && host.schema().is_some_and(|it| it.has_journal()) {
             self.unsaved_transaction.get_or_insert(self.transaction);
-        } else if statement.commits() && self.machine.check().is_ok() {
+        } else if statement.commits() && self.machine.check().is_ok() && !self.machine.has_stand_in(host) {
             self.unsaved_transaction.take_if(|it| *it == self.transaction);
         }
     }
@@ -196,7 +196,10 @@ impl Database {
                     self.needs_every_read |= self.leftover.note_end(&host) && !self.hears_every_read;
                 }
                 self.machine.look_for_stall(&host, statement);
-                return self.machine.note_end(statement);
+                let recovery = self.machine.note_end(statement);
+                return recovery.or_else(|| {
+                    is_applications_statement().then(|| self.machine.keep_stand_in(&host, statement))?
+                });
             }
             Event::Row => {}
             Event::NestedStart => {

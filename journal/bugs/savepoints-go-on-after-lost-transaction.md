@@ -1,0 +1,16 @@
+# A program with a savepoint for each item was told that a lost transaction had committed
+
+**Found by** an independent test of applications in a short outage.
+
+**How it showed.** One item's read failed, and its `ROLLBACK TO` succeeded. Two more items followed. PHP's `commit()` then returned true with nothing saved, and `pagefold.transaction` returned with only the last item saved.
+
+**Cause.** The I/O error had ended the whole transaction, and [our late `ROLLBACK TO`](typeorm-stops-committing.md) hid that. The empty transaction that it left ended with one error, which the program took for the next item's.
+The `SAVEPOINT` after that began a new transaction. The package missed it too, since the empty one's `RELEASE` was taken for a commit. A busy error in an item could end in the same way.
+
+**Fix.** After a `ROLLBACK TO` in a failed transaction, an empty one is opened again whenever a statement has ended it, until the program itself says `ROLLBACK`, `COMMIT` or `BEGIN`.
+That is not done for a transaction that began with `SAVEPOINT`, since such a program may never say one of those.
+Nor is it once statements have gone unheard: one of them may have been the `ROLLBACK`.
+
+**Test.** `repeats/pdo_confirms_transaction_lost_in_outage`, `repeats/function_is_confirmed_after_lost_savepoint`, and the two cases `no_later_savepoint_commits_…`. Each fails without the fix.
+
+**Cost.** A program that goes on after such a `ROLLBACK TO` has every statement fail until it ends its transaction.
