@@ -57,7 +57,7 @@ pub(crate) const SKEW: Duration = Duration::from_secs(1);
 /// How old another machine's word of the time can be.
 const OLDEST_WORD: Duration = Duration::from_secs(30);
 /// A wall clock that is further than this from most machines' is overruled.
-const TOLERANCE: Duration = Duration::from_secs(2);
+pub const TOLERANCE: Duration = Duration::from_secs(2);
 /// Reports that are held up make a right clock look ahead. So one that has not stepped must seem wrong for this long.
 const TO_CONVICT: Duration = Duration::from_secs(10);
 /// One that has stepped waits only until the others would have reported the same step.
@@ -65,7 +65,7 @@ const TO_CONVICT_STEP: Duration = Duration::from_secs(6);
 /// Either is overruled well within this, unless the reports are held up.
 pub(crate) const TO_OVERRULE: Duration = Duration::from_secs(60);
 /// One that is further off than this is overruled at once.
-const MOST_DISAGREEMENT: Duration = Duration::from_secs(60);
+pub const MOST_DISAGREEMENT: Duration = Duration::from_secs(60);
 /// The start of 2026. An earlier date is that of a clock which has been reset, as by a flat battery.
 const EARLIEST_DATE: Timestamp = Timestamp(1_767_225_600_000_000);
 
@@ -174,9 +174,9 @@ impl TrustedClock {
         }
     }
 
-    /// Takes a time that another machine's clock has shown.
+    /// Takes a time that most machines' clocks have reached, and at least two.
     pub fn second(&self, time: Timestamp) {
-        self.set(time.min(self.clock.wall()));
+        self.set(time.min(self.earliest()));
         self.is_seconded.store(true, Relaxed);
     }
 
@@ -287,6 +287,11 @@ impl TrustedClock {
             .unwrap_or(wall)
     }
 
+    /// The earlier of the date and the wall clock. No count of time goes past it.
+    pub fn earliest(&self) -> Timestamp {
+        self.date().min(self.clock.wall())
+    }
+
     /// The date, unless it cannot be true.
     pub(crate) fn possible_date(&self) -> Option<Timestamp> {
         Some(self.date()).filter(|date| *date >= EARLIEST_DATE)
@@ -378,14 +383,14 @@ impl TrustedClock {
     /// A count may have begun on a clock that was ahead, so the date takes it back. That is for good, and a date that
     /// cannot be true would keep every later wait from ending.
     fn unless_ahead(&self, time: Timestamp) -> Timestamp {
-        let wall = self.clock.wall();
-        if wall < EARLIEST_DATE { time } else { time.min(wall) }
+        let earliest = self.earliest();
+        if earliest < EARLIEST_DATE { time } else { time.min(earliest) }
     }
 
     /// A time that has certainly come: that one, plus what has passed since.
     pub fn now(&self) -> Option<Timestamp> {
         let certain = self.evidence.lock().certain?;
-        Some(certain.now(&*self.clock).min(self.clock.wall()))
+        Some(certain.now(&*self.clock).min(self.earliest()))
     }
 }
 

@@ -75,7 +75,7 @@ pub use checkpoint::{
     Checkpoint, Clocks, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now,
     Presence, Retired, Supply, Watermark,
 };
-pub use clock::{Clock, SystemClock, TrustedClock};
+pub use clock::{Clock, MOST_DISAGREEMENT, SystemClock, TOLERANCE, TrustedClock};
 pub use disk::DiskCache;
 pub use error::Error;
 pub use extras::{Dropped, Gap, Settings};

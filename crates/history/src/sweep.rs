@@ -138,7 +138,7 @@ impl Archive {
     /// What a drop keeps of a manifest, and a guard against an owner that goes on to another cell meanwhile.
     async fn emptied_manifest(&self, id: DatabaseId) -> Result<(Manifest, Option<Guard>), Error> {
         let (store, keys, packs) = ((self.placement)(id), Keys::of(id), &*self.packs.store);
-        let mut emptied = Manifest::new(self.options.clock.wall());
+        let mut emptied = Manifest::new(self.trusted_clock().date());
         let read =
             async { Ok((store.get(keys.manifest.clone()).await?, Manifest::get(&*store, &keys).await?)) };
         match read.await {

@@ -26,7 +26,8 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
 /// The time as far as collection believes it.
 ///
-/// It advances with the steady clock or the server's [`TrustedClock`](crate::TrustedClock), and never past the wall clock.
+/// It advances with the steady clock or the server's [`TrustedClock`](crate::TrustedClock), and never past the wall clock
+/// or the date that overrules it.
 /// A wall clock that is further ahead is never believed on its own word: nobody can tell a wrong clock from a long
 /// outage. An operator can vouch for it, but may be reading the same clock. So that counts only once the step
 /// has been doubted for a whole window, by when all that came before it has expired either way. And it counts for no more
@@ -126,7 +127,7 @@ impl Timeline {
         }
         believed.advance(
             archive.trusted_clock().now().unwrap_or_default(),
-            clock.wall(),
+            archive.trusted_clock().earliest(),
             vouched,
             manifest.retention,
         );
@@ -408,7 +409,7 @@ impl History {
 
     /// Forgets what was believed or vouched for while the wall clock was further ahead than it is now.
     pub(crate) fn disbelieve_the_future(&self) {
-        let (wall, mut timeline) = (self.archive.options.clock.wall(), self.timeline.lock());
+        let (wall, mut timeline) = (self.archive.trusted_clock().earliest(), self.timeline.lock());
         timeline.vouched = Timestamp(0);
         if timeline.believed.time > wall {
             timeline.believed = Believed::new(wall);
@@ -468,7 +469,8 @@ impl History {
         let steady = Duration::from_micros(micros(clock.steady()));
         let elapsed = steady.saturating_sub(std::mem::replace(&mut timeline.believed_at, steady));
         let vouched = if hold > Some(timeline.believed.time) { Timestamp(0) } else { timeline.vouched };
-        let (certain, wall) = (self.archive.trusted_clock().now().unwrap_or_default(), clock.wall());
+        let trusted_clock = self.archive.trusted_clock();
+        let (certain, wall) = (trusted_clock.now().unwrap_or_default(), trusted_clock.earliest());
         timeline.believed.count(elapsed, wall);
         timeline.believed.advance(certain, wall, vouched, retention);
         timeline.believed

@@ -1,7 +1,7 @@
 //! Finding a time that has certainly come, for collection to go by when it takes over a database.
 //!
-//! That is one which this machine's clock and another's have both reached. A cluster of one machine has no other,
-//! so it keeps a tally of the time that it has seen pass.
+//! That is one which most machines' clocks have reached, this one's and another's among them. A cluster of one
+//! machine has no other, so it keeps a tally of the time that it has seen pass.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -77,9 +77,12 @@ impl Clocks {
 
     fn hear(&self, began: Instant, mut reports: Reports) -> Reports {
         reports.retain(|server, _| host(server) != host(&self.address));
-        let mut heard = self.members.heard.lock();
-        if heard.take(began, reports.clone()) {
-            self.archive.trusted_clock().compare_within(heard.times(), heard.error());
+        let (mut heard, trusted_clock) = (self.members.heard.lock(), self.archive.trusted_clock());
+        heard.note_own(self.clock.wall());
+        let date = trusted_clock.date();
+        if heard.take(began, reports.clone(), date) {
+            let agreed = trusted_clock.has_majority().then_some(date);
+            trusted_clock.compare_within(heard.times(agreed), heard.error());
         }
         reports
     }
@@ -129,8 +132,9 @@ impl Clocks {
                 tracing::debug!(%refusal, "could not note the time");
             }
             sleep(EVERY).await;
-            if let Some(latest) = self.members.heard.lock().times().into_iter().max() {
-                self.archive.trusted_clock().second(latest);
+            let (mut heard, trusted_clock) = (self.members.heard.lock(), self.archive.trusted_clock());
+            if let Some(time) = heard.reached(self.clock.wall(), trusted_clock.now()) {
+                trusted_clock.second(time);
             }
         }
     }

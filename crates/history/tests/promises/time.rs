@@ -403,6 +403,23 @@ async fn two_machines_overrule_a_third_and_one_does_not() {
 }
 
 #[tokio::test]
+async fn an_overruled_clock_that_another_is_ahead_of_neither_eats_the_window_nor_drags_commits() {
+    let world = World::new();
+    let (server, time) = (world.server(), world.clock.wall());
+    let mut db = world.create_on(server.clone(), 1).await;
+    db.load(100).await;
+    db.load(100).await;
+    world.clock.jump(1000 * HOUR_IN_MICROS);
+    let further = Timestamp(time.0 + 10_000 * HOUR_IN_MICROS as u64);
+    server.trusted_clock().compare_with(vec![time, time, time, further]);
+    server.trusted_clock().second(further);
+    assert_eq!(server.trusted_clock().now(), Some(time));
+    assert!(db.history.sure_time().0 < time.0 + 1_000_000);
+    db.history.collect_now().await.unwrap();
+    db.check(Version(1)).await;
+}
+
+#[tokio::test]
 async fn dead_servers_reports_that_bear_out_a_slow_clock_do_not_eat_the_window() {
     let world = World::new();
     let (mut db, server, died) = (world.create(1).await, world.server(), world.clock.wall());

@@ -1,9 +1,13 @@
 //! What time it is on other machines, by their reports.
+//!
+//! Reports are made at different moments, so clocks that are wrong in turn could pass for a majority. Once any clock has
+//! stepped, only reports that were made since can move the time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pagefold_format::Timestamp;
+use pagefold_history::{MOST_DISAGREEMENT, TOLERANCE};
 use tokio::time::Instant;
 
 use super::{SAMPLE, STALE};
@@ -21,6 +25,28 @@ struct Word {
     heard: Instant,
     /// How old it may have been then.
     age: Duration,
+    /// When the report before it was stored, at the earliest. It was dated after that, however long it was held up.
+    dated_after: Option<Instant>,
+}
+
+impl Word {
+    /// What its clock shows by now, at least.
+    fn now(&self) -> Timestamp {
+        Timestamp(self.time.0.saturating_add(self.heard.elapsed().as_micros() as u64))
+    }
+
+    fn stored_after(&self) -> Instant {
+        self.heard - self.age
+    }
+
+    /// Whether its clock has stepped since it showed `earlier`.
+    fn departs_from(&self, earlier: &Self) -> bool {
+        distance(self.now(), earlier.now()) > self.age.max(earlier.age) + TOLERANCE
+    }
+}
+
+fn distance(one: Timestamp, other: Timestamp) -> Duration {
+    Duration::from_micros(one.0.abs_diff(other.0))
 }
 
 /// What other machines' clocks have shown.
@@ -30,13 +56,26 @@ pub struct Heard {
     last: Option<(Instant, Reports)>,
     /// By machine.
     words: BTreeMap<String, Word>,
+    /// This machine's wall clock.
+    own: Option<Word>,
+    /// When a step of any of them was last noticed.
+    stepped: Option<Instant>,
 }
 
 impl Heard {
-    /// Takes a look's reports, and says whether any is new.
+    /// Takes what this machine's wall clock shows.
+    pub fn note_own(&mut self, time: Timestamp) {
+        let word = Word { time, heard: Instant::now(), age: Duration::ZERO, dated_after: None };
+        if self.own.as_ref().is_some_and(|earlier| word.departs_from(earlier)) {
+            self.stepped = Some(word.heard);
+        }
+        self.own = Some(word);
+    }
+
+    /// Takes a look's reports, and says whether any is new. A machine's first is a step if it is far from the `date`.
     ///
     /// Whether a report is recent cannot be judged by the clock in question, but a dead server's stays put.
-    pub fn take(&mut self, began: Instant, reports: Reports) -> bool {
+    pub fn take(&mut self, began: Instant, reports: Reports, date: Timestamp) -> bool {
         let (heard, mut is_new) = (Instant::now(), false);
         self.words.retain(|_, word| heard < word.heard + STALE);
         match &self.last {
@@ -46,7 +85,14 @@ impl Heard {
                 let had_all = before.len() < SAMPLE / 2;
                 for (server, &time) in &reports {
                     if before.get(server).map_or(had_all, |it| *it != time) {
-                        self.words.insert(host(server).into(), Word { time, heard, age: heard - *read });
+                        let earlier = self.words.get(host(server));
+                        let dated_after = earlier.map(Word::stored_after);
+                        let word = Word { time, heard, age: heard - *read, dated_after };
+                        let is_far = distance(time, date) > MOST_DISAGREEMENT;
+                        if earlier.map_or(is_far, |earlier| word.departs_from(earlier)) {
+                            self.stepped = Some(heard);
+                        }
+                        self.words.insert(host(server).into(), word);
                         is_new = true;
                     }
                 }
@@ -58,13 +104,121 @@ impl Heard {
     }
 
     /// What each machine's clock shows by now, at least.
-    pub fn times(&self) -> Vec<Timestamp> {
-        let now = |word: &Word| word.time.0.saturating_add(word.heard.elapsed().as_micros() as u64);
-        self.words.values().map(now).map(Timestamp).collect()
+    ///
+    /// A word from before the last step counts for the date that most have `agreed` on, if it is so far from that as to
+    /// overrule a clock at once.
+    pub fn times(&self, agreed: Option<Timestamp>) -> Vec<Timestamp> {
+        let time = |word: &Word| {
+            let is_outdated = Some(word.stored_after()) < self.stepped;
+            let standing =
+                agreed.filter(|date| is_outdated && distance(*date, word.now()) > MOST_DISAGREEMENT);
+            standing.unwrap_or(word.now())
+        };
+        self.words.values().map(time).collect()
+    }
+
+    /// The latest time that more than half of the clocks have reached together, if another machine has been heard.
+    ///
+    /// A word that may be from before the last step adds nothing to the time that is `certain` already.
+    pub fn reached(&mut self, wall: Timestamp, certain: Option<Timestamp>) -> Option<Timestamp> {
+        self.note_own(wall);
+        let time = |word: &Word| match word.dated_after < self.stepped {
+            true => certain.min(Some(word.now())),
+            false => Some(word.now()),
+        };
+        let mut times: Vec<_> = self.words.values().map(time).chain([Some(wall)]).collect();
+        times.sort_unstable();
+        times[(times.len() - 1) / 2].filter(|_| !self.words.is_empty())
     }
 
     /// By how much those may be too early.
     pub fn error(&self) -> Duration {
         self.words.values().map(|word| word.age).max().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: u64 = 86_400_000_000;
+
+    /// Machines whose clocks are right, but for the days by which each call has them ahead.
+    struct Machines {
+        heard: Heard,
+        started: Instant,
+        reports: Reports,
+    }
+
+    impl Machines {
+        async fn new(others: usize) -> Self {
+            let mut machines =
+                Self { heard: Heard::default(), started: Instant::now(), reports: Reports::new() };
+            machines.beats(3, 0, &vec![Some(0); others]).await;
+            machines
+        }
+
+        fn time(&self, days: u64) -> Timestamp {
+            Timestamp((1000 + days) * DAY + self.started.elapsed().as_micros() as u64)
+        }
+
+        /// Those that are `None` make no report.
+        async fn beats(&mut self, count: usize, own: u64, others: &[Option<u64>]) {
+            for _ in 0..count {
+                tokio::time::advance(Duration::from_secs(3)).await;
+                for (machine, days) in others.iter().enumerate() {
+                    self.reports.extend(days.map(|days| (format!("10.0.0.{machine}:1"), self.time(days))));
+                }
+                self.heard.note_own(self.time(own));
+                self.heard.take(Instant::now(), self.reports.clone(), self.time(0));
+            }
+        }
+
+        fn days_reached(&mut self, own: u64) -> u64 {
+            self.heard.reached(self.time(own), Some(self.time(0))).unwrap().0 / DAY - 1000
+        }
+
+        fn days_shown(&self) -> Vec<u64> {
+            self.heard.times(Some(self.time(0))).iter().map(|time| time.0 / DAY - 1000).collect()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_time_is_reached_only_once_more_than_half_of_the_clocks_show_it() {
+        for (others, reached) in [
+            (&[365, 0, 0, 0][..], 0),
+            (&[365, 0, 0], 0),
+            (&[0], 0),
+            (&[40], 40),
+            (&[40, 0], 40),
+            (&[40, 40, 0, 0], 40),
+        ] {
+            let mut machines = Machines::new(others.len()).await;
+            machines.beats(3, 40, &Vec::from_iter(others.iter().copied().map(Some))).await;
+            assert_eq!(machines.days_reached(40), reached, "{others:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_word_from_before_this_clock_stepped_does_not_bear_it_out() {
+        for others in [&[Some(40)][..], &[Some(40), Some(0)]] {
+            let mut machines = Machines::new(others.len()).await;
+            machines.beats(5, 0, others).await;
+            assert_eq!(machines.days_reached(40), 0);
+            assert_eq!(machines.days_shown(), vec![0; others.len()]);
+            // This report was dated before the step, and held up.
+            machines.beats(1, 40, others).await;
+            assert_eq!(machines.days_reached(40), 0);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_others_that_are_wrong_in_turn_are_no_majority() {
+        let mut machines = Machines::new(2).await;
+        machines.beats(3, 0, &[Some(40), Some(0)]).await;
+        machines.beats(2, 0, &[None, Some(40)]).await;
+        assert_eq!(machines.days_shown(), [0, 40]);
+        machines.beats(1, 0, &[Some(40), Some(40)]).await;
+        assert_eq!(machines.days_shown(), [40, 40], "both are wrong at once");
     }
 }

@@ -259,9 +259,8 @@ impl Node {
 
     /// Does the chores until it is cancelled.
     pub async fn keep_house(self: Arc<Self>) {
-        let Self { groups, owners, archive, clock, .. } = &*self;
-        let (upgrader, watermarks) =
-            (self.upgrader(), Watermarks { groups, owners, archive, clock: &**clock });
+        let Self { groups, owners, archive, .. } = &*self;
+        let (upgrader, watermarks) = (self.upgrader(), Watermarks { groups, owners, archive });
         let may_take_over_in = || {
             let followed = self.standbys.follows().into_iter().filter_map(|(id, _)| groups.known(id));
             followed.chain([self.members.home.clone()]).collect()

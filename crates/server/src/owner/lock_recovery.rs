@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
-use pagefold_history::{Clock, IdLock, SystemClock};
+use pagefold_history::IdLock;
 use pagefold_protocol::rows::PredicateLock;
 use pagefold_protocol::transaction::{AbortReason, Answer, HeldLock, LockName, SURELY_HELD};
 use pagefold_protocol::{Handle, ProtocolVersion, Refusal};
@@ -319,7 +319,7 @@ impl Owner {
     /// Whether the last commit came so late that a reservation which has gone unconfirmed for so long may have lapsed by
     /// then. An owner of version 4 records no lapses, so while there may be one, the time of day has to tell.
     fn may_have_overtaken(&self, unconfirmed: Duration) -> bool {
-        let age = Duration::from_micros(SystemClock.wall().0.saturating_sub(self.history.head().time.0));
+        let age = Duration::from_micros(self.history.date().0.saturating_sub(self.history.head().time.0));
         unconfirmed > age + SURELY_HELD && !self.upgrade.is_complete(ProtocolVersion::V5)
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use pagefold_format::Timestamp;
-use pagefold_history::{Archive, Clock, Error, Watermark};
+use pagefold_history::{Archive, Error, Watermark};
 use pagefold_protocol::Refusal;
 use pagefold_store::{ANNOUNCEMENTS, PackStore};
 use tokio::time::{Instant, sleep, timeout};
@@ -65,7 +65,6 @@ pub struct Watermarks<'a> {
     pub groups: &'a Groups,
     pub owners: &'a OwnerTable,
     pub archive: &'a Archive,
-    pub clock: &'a dyn Clock,
 }
 
 impl Watermarks<'_> {
@@ -98,7 +97,7 @@ impl Watermarks<'_> {
             return Ok(());
         }
         // First, so that whoever succeeds an owner that is still here afterwards finds it.
-        let now = Timestamp(self.clock.wall().0.saturating_sub(CLOCK_MARGIN_MICROS));
+        let now = Timestamp(self.archive.trusted_clock().earliest().0.saturating_sub(CLOCK_MARGIN_MICROS));
         let now = now.min(owners().map(|owner| owner.history().sure_time()).max().unwrap_or_default());
         raise_marked(group, now).await?;
         let subject = |it: &Watermark| (it.id, it.version, it.sequence);
