@@ -42,7 +42,7 @@ pub use client::Client;
 pub use connection::{Connection, Target};
 pub use files::{Asker, Existence, Files, Place, Resolved, note};
 pub use inspector::Inspector;
-pub use net::{on_enough_stack, take_inherited_sockets, work_for};
+pub use net::{Touch, on_enough_stack, take_inherited_sockets, work_for};
 pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};
 pub use pagefold_protocol::audit::{Action, Attested, Gap, LogPart, Outcome, Trace};
 pub use pagefold_protocol::fallbacks::{Fallback, LONGEST_STATEMENT, ValidationReport};

@@ -4,7 +4,7 @@ use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster, Manage};
 use pagefold_protocol::region::{Answer, Request, Step};
 
-use crate::net::{Outcome, Remote};
+use crate::net::{Outcome, Remote, Touch};
 use crate::{Admin, Error, Name};
 
 impl Admin {
@@ -15,6 +15,11 @@ impl Admin {
         let response =
             network.ask_at(server, &pagefold_protocol::Request::Cluster(request), &mut network.deadline());
         of_region(response.map_err(Error::Unavailable)??)
+    }
+
+    /// Shows a server that `pagefold follow` is running, and says whether it has heard.
+    pub fn keep_in_touch(&self, touch: &mut Touch) -> Result<bool, Error> {
+        Ok(touch.give(&self.client.process()?.network))
     }
 
     /// Asks the owner of a database, if that still has this name. Without an id, it asks whichever has.

@@ -41,6 +41,7 @@ mod servers;
 mod slow;
 mod socket;
 mod stack;
+mod touch;
 mod wire;
 
 use std::time::Duration;
@@ -55,6 +56,7 @@ pub use offer::work_for;
 pub use remote::{Hindrance, Outcome, Remote, Retry};
 pub use socket::take_inherited_sockets;
 pub use stack::on_enough_stack;
+pub use touch::Touch;
 
 /// "A moment": the longest that one step of any wait blocks. It is fixed, because changing a socket's would cost a system call.
 const SLICE: Duration = Duration::from_millis(40);

@@ -218,8 +218,13 @@ impl Network {
     /// The link to a server, connected afresh if need be. It waits only a moment.
     pub(super) fn poll_link(&self, address: &str) -> Poll<Result<Arc<Link>, String>> {
         self.tidy_if_due();
+        self.poll_link_in(&self.pool, address)
+    }
+
+    /// The same from any pool.
+    pub(super) fn poll_link_in(&self, pool: &Mutex<Pool>, address: &str) -> Poll<Result<Arc<Link>, String>> {
         let dial = |address: &str, rest| {
-            let dial = lock(&self.pool).dial(address);
+            let dial = lock(pool).dial(address);
             dial.poll(address, self, rest)
         };
         let dial_in_earnest = |address: &str| {

@@ -4,10 +4,11 @@
 //! of its own, which no slow link, no follower that is down and no unread output can hold up.
 
 use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{io, thread};
 
-use pagefold_protocol::region::Request;
+use pagefold_client::{Admin, Touch};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
@@ -50,9 +51,12 @@ async fn with_all(source: Cluster) {
 }
 
 async fn with_one(source: Cluster, server: String) {
-    let mut answered = Instant::now();
+    let (mut answered, touch) = (Instant::now(), Arc::new(Mutex::new(Touch::new(server))));
     while answered.elapsed() < GIVE_UP_AFTER {
-        if source.ask_server(&server, Request::KeepInTouch).await.is_ok() {
+        let touch = touch.clone();
+        let give =
+            move |admin: &Admin| admin.keep_in_touch(&mut touch.lock().expect("the client does not panic"));
+        if matches!(source.call(give).await, Ok(true)) {
             answered = Instant::now();
         }
         sleep(EVERY).await;

@@ -49,6 +49,11 @@ impl Guard {
         (self.uptime)().as_micros() as u64
     }
 
+    /// A connection counts as that of a running `follow` if it has been heard since.
+    fn lately(&self) -> u64 {
+        self.now().saturating_sub(SURE_FOR - SILENT_AFTER)
+    }
+
     pub fn is_sure(&self) -> bool {
         let until = self.sure_until.load(SeqCst);
         until == FOR_EVER || self.now() < until
@@ -89,13 +94,13 @@ impl Region {
     /// Takes note that `pagefold follow` is on a connection.
     pub fn hear_follow(&self, peer: PeerId) {
         if self.ties.lock().follower.is_some() {
-            self.guard.tether.hear(peer, self.guard.now());
+            self.guard.tether.hear(peer, self.guard.now(), self.guard.lately());
         }
     }
 
     /// Takes note that a connection has ended, or has lost its token.
     pub fn hang_up(&self, peer: PeerId) {
-        self.guard.tether.hang_up(peer, self.guard.now().saturating_sub(SURE_FOR - SILENT_AFTER));
+        self.guard.tether.hang_up(peer, self.guard.lately());
     }
 
     /// Follows the ties and keeps the pulse, until it is cancelled. Without another region it reads each group once.
@@ -127,8 +132,8 @@ impl Region {
         match self.guard.tether.state() {
             State::Unheard => Ok(if is_expected { 0 } else { now }),
             // Another has had an operator's word.
-            State::Heard(_, heard) if is_home && !is_expected && now >= heard + SILENT_AFTER => Ok(now),
-            State::Heard(_, heard) => {
+            State::Heard(heard) if is_home && !is_expected && now >= heard + SILENT_AFTER => Ok(now),
+            State::Heard(heard) => {
                 if is_home && !is_expected {
                     key.set(Some(&())).await?;
                 }

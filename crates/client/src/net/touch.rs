@@ -1,0 +1,70 @@
+//! The signs of life of `pagefold follow` to one server.
+//!
+//! A server takes the end of such a connection for the end of `follow`. So these links are nobody else's, and one that is
+//! silent is kept open until a later one has been answered.
+
+use std::sync::{Arc, Mutex};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use pagefold_protocol::admin::Cluster;
+use pagefold_protocol::{Request, region};
+
+use super::Network;
+use super::link::Link;
+use super::pool::Pool;
+use crate::lock;
+
+/// How long it waits for a link, and then for an answer.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The oldest of so many has been silent for too long for its end to count.
+const MOST_LINKS: usize = 16;
+
+/// The connections on which a server hears that `follow` is running.
+pub struct Touch {
+    server: String,
+    pool: Mutex<Pool>,
+    /// Oldest first.
+    used: Vec<Arc<Link>>,
+}
+
+impl Touch {
+    /// For the server at an address.
+    pub fn new(server: String) -> Self {
+        Self { server, pool: Mutex::default(), used: Vec::new() }
+    }
+
+    /// Gives one sign, and says whether the server has taken it.
+    pub(crate) fn give(&mut self, network: &Network) -> bool {
+        let request = <Request>::Cluster(Cluster::Region(region::Request::KeepInTouch));
+        let Some(link) = self.link(network).filter(|it| it.version >= request.oldest_server()) else {
+            return false;
+        };
+        self.used.retain(|it| !Arc::ptr_eq(it, &link));
+        self.used.drain(..self.used.len().saturating_sub(MOST_LINKS));
+        let id = link.expect();
+        link.send(id, &request).expect("it fits in a frame");
+        let response = link.receive(id, Instant::now() + PATIENCE).ok().flatten();
+        link.forget(id);
+        let is_taken = response.as_ref().is_some_and(|it| it.message.is_ok());
+        match response.map(|it| it.message) {
+            Some(Ok(_)) => self.used.clear(),
+            Some(Err(_)) => link.retire_if_denied(),
+            None => link.retire(),
+        }
+        self.used.push(link);
+        is_taken
+    }
+
+    fn link(&self, network: &Network) -> Option<Arc<Link>> {
+        network.follow_token_file();
+        let (token, until) = (network.credentials.token().1, Instant::now() + PATIENCE);
+        lock(&self.pool).links().iter().for_each(|link| _ = link.retire_if_older(token));
+        while Instant::now() < until {
+            if let Poll::Ready(link) = network.poll_link_in(&self.pool, &self.server) {
+                return link.ok();
+            }
+        }
+        None
+    }
+}
