@@ -12,3 +12,11 @@
 | `repeats/lost_lock_commits_after_another` | Only `BEGIN EXCLUSIVE` insists on its lock. | Insist for `locked` too, unless it has given way. [Since done](holder-is-not-told-of-lost-lock.md). |
 
 The three commits stay, since each ended a loss or a wrong answer, and these are refusals.
+
+## Later
+
+The first three have been fixed: [the promotion](promotion-from-slow-clock.md), [the stamp](recovery-leaves-second-group-behind.md) and [the corrected clock](corrected-clock-costs-whole-boot.md).
+So has [the write at a fence](write-at-fence-is-io-error.md).
+
+`old_follow_fails_promotion` is left, and its cure was not built. The earlier `follow` abandons every half-made copy at each census, 0.4 s apart, so another try would win only for a copy that takes less than that.
+The promotion is refused and loses nothing.

@@ -110,9 +110,19 @@ impl Loans {
         }
     }
 
+    pub fn has(&self, head: Timestamp) -> bool {
+        self.0.contains(&head)
+    }
+
+    /// The last few up to a commit's time. They leave a mirror room for its own.
+    pub fn for_mirror(&self, up_to: Timestamp) -> Vec<Timestamp> {
+        let mut heads = Vec::from_iter(self.0.iter().copied().filter(|it| *it <= up_to));
+        heads.split_off(heads.len().saturating_sub(Self::MOST / 2))
+    }
+
     /// Whether these lack the last of `earlier`. Later ones may have pushed it out, but then nothing says that it was here.
     pub fn contradict(&self, earlier: &Self) -> bool {
-        earlier.0.last().is_some_and(|head| !self.0.contains(head))
+        earlier.0.last().is_some_and(|head| !self.has(*head))
     }
 }
 

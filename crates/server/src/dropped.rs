@@ -131,6 +131,7 @@ impl Node {
                     let lost = lost.ok_or(Refusal::NoDatabase)?;
                     if OwnershipRecord::of(&self.groups, lost).await?.is_none() {
                         self.archive.drop_lost(lost).await.map_err(refusal::of)?;
+                        self.drop_if_expected(&name, lost).await?;
                         announce(self.archive.pack_store()).await?;
                     }
                     self.catalog.take_from_lost(&name, None).await

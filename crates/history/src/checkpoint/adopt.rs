@@ -385,6 +385,18 @@ impl Archive {
         folder.trim(store).await
     }
 
+    /// Records the drop of an id that only a backup has. That would otherwise take it for missing, and keep it for good.
+    pub async fn drop_unseen(&self, id: DatabaseId, label: DatabaseLabel) -> Result<(), Error> {
+        let (store, now) = (self.pack_store(), self.options.clock.wall());
+        let mut folder = Folder::list(store, id).await?;
+        if folder.newest_sequence().is_some() {
+            return Ok(());
+        }
+        // Its last sequence number is not known, but none is as high as the time.
+        let last = Checkpoint::new(id, label, &Manifest { sequence: now.0, ..Manifest::new(now) });
+        folder.store(store, &last.tombstone(now)).await
+    }
+
     /// Replaces a database's checkpoints with one that says that it is gone. `manifest` is its last.
     pub(crate) async fn store_tombstone(
         &self,

@@ -25,6 +25,10 @@ pub(super) struct Batch {
     pub content: Content,
     /// The source has no later commit up to this time.
     pub through: Option<Timestamp>,
+    /// Before a promotion, some heads up to the base that the source has lent to backups. They follow the rest, where
+    /// 5645dc8 ignores them.
+    #[serde(skip)]
+    pub lent: Vec<Timestamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,7 +68,7 @@ pub(super) struct Policy {
 impl Batch {
     pub async fn encode(self) -> Result<Bytes, Error> {
         offload(move || {
-            let raw = keys::encode(&self);
+            let raw = keys::encode_followed(&self, None::<&()>, &self.lent);
             let packed =
                 zstd::bulk::compress(&raw, 1).map_err(|error| Error::Unavailable(error.to_string()))?;
             Ok([&(raw.len() as u32).to_le_bytes()[..], &packed].concat().into())
@@ -76,7 +80,9 @@ impl Batch {
         let decode = move || {
             let (length, packed) = bytes.split_first_chunk()?;
             let length = MOST_BYTES.min(u32::from_le_bytes(*length) as usize);
-            keys::decode(&zstd::bulk::decompress(packed, length).ok()?).ok()
+            let raw = zstd::bulk::decompress(packed, length).ok()?;
+            let (batch, _, rest) = keys::take_extended::<Self, ()>(&raw).ok()?;
+            Some(Self { lent: keys::decode(rest).unwrap_or_default(), ..batch })
         };
         let why = "the source's commits are unreadable, or from a later release";
         offload(decode).await?.ok_or_else(|| Error::Invalid(why.into()))

@@ -44,6 +44,7 @@ impl History {
     ) -> Result<Option<Shipment>, Error> {
         let (head, manifest) = (self.head().version, self.manifest());
         let (sequence, policy) = (manifest.sequence, self.policy(&manifest, through.is_some()));
+        let lent = through.map(|_| manifest.extras.lent.for_mirror(base.time)).unwrap_or_default();
         drop(manifest);
         let first = base.version.next();
         let last = head.min(Version(first.0 + (most_bytes / SMALL_CHANGE / 4) as u64));
@@ -67,7 +68,7 @@ impl History {
             }
         };
         let has_more = reached.version < head;
-        let batch = Batch { base, sequence, policy, content, through: through.filter(|_| !has_more) };
+        let batch = Batch { base, sequence, policy, content, through: through.filter(|_| !has_more), lent };
         Ok(Some(Shipment { batch: batch.encode().await?, bytes, head, has_more }))
     }
 

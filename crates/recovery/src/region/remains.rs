@@ -2,7 +2,7 @@
 //! database that was dropped for good from one that was lost.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -106,13 +106,17 @@ impl Pair {
             let theirs = self.in_source.search(&self.source, Checkpoint::is_tombstone).await?;
             let ours = self.in_follower.search(&self.follower, Checkpoint::is_tombstone).await?;
             let ours = BTreeSet::from_iter(ours.iter().map(|it| it.id));
-            let kept = subjects
-                .iter()
-                .filter(|(_, it)| !matches!(it.original, Original::Erased(_) | Original::Unlisted));
-            let kept = BTreeSet::from_iter(kept.map(|((name, created), _)| (name.as_str(), *created)));
-            let missing = theirs.iter().filter(|it| {
-                !ours.contains(&it.id) && !kept.contains(&(it.label.name.as_str(), it.label.created))
-            });
+            let originals =
+                subjects.iter().map(|((name, created), it)| ((name.as_str(), *created), &it.original));
+            let originals = BTreeMap::from_iter(originals);
+            // A twin that is live, or was dropped later, speaks for the database.
+            let is_last_word =
+                |it: &Checkpoint| match originals.get(&(it.label.name.as_str(), it.label.created)) {
+                    Some(Original::Live(_) | Original::Lost) => false,
+                    Some(Original::Dropped(_, (at, _))) => it.dropped().is_some_and(|own| own.at > *at),
+                    Some(Original::Erased(_) | Original::Unlisted) | None => true,
+                };
+            let missing = theirs.iter().filter(|it| !ours.contains(&it.id) && is_last_word(it));
             let keep = async |it: &Checkpoint| {
                 self.follower.ask(Request::KeepTombstone(it.encode())).await.map(drop)
             };

@@ -526,6 +526,17 @@ impl Node {
         Ok(is_expected)
     }
 
+    /// Records that an operator has given up a database which a recovery has left out.
+    pub async fn drop_if_expected(&self, name: &Name, named: DatabaseId) -> Result<(), Refusal> {
+        let listing = crate::catalog::key(&self.groups.first(), name.as_str()).get().await?;
+        let Some(Listing { created, .. }) = listing.filter(|it| it.id == named) else { return Ok(()) };
+        if self.is_expected(named).await? {
+            let label = DatabaseLabel { name: name.to_string(), created };
+            self.archive.drop_unseen(named, label).await.map_err(refusal::of)?;
+        }
+        Ok(())
+    }
+
     async fn is_expected(&self, named: DatabaseId) -> Result<bool, Refusal> {
         Ok(expected(&self.groups.first(), named).get().await?.is_some()
             && OwnershipRecord::of(&self.groups, named).await?.is_none())
