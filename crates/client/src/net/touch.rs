@@ -16,7 +16,7 @@ use super::pool::Pool;
 use crate::lock;
 
 /// How long it waits for a link, and then for an answer.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TO_ANSWER: Duration = Duration::from_secs(2);
 /// The oldest of so many has been silent for too long for its end to count.
 const MOST_LINKS: usize = 16;
 
@@ -44,7 +44,7 @@ impl Touch {
         self.used.drain(..self.used.len().saturating_sub(MOST_LINKS));
         let id = link.expect();
         link.send(id, &request).expect("it fits in a frame");
-        let response = link.receive(id, Instant::now() + PATIENCE).ok().flatten();
+        let response = link.receive(id, Instant::now() + TO_ANSWER).ok().flatten();
         link.forget(id);
         let is_taken = response.as_ref().is_some_and(|it| it.message.is_ok());
         match response.map(|it| it.message) {
@@ -58,7 +58,7 @@ impl Touch {
 
     fn link(&self, network: &Network) -> Option<Arc<Link>> {
         network.follow_token_file();
-        let (token, until) = (network.credentials.token().1, Instant::now() + PATIENCE);
+        let (token, until) = (network.credentials.token().1, Instant::now() + TO_ANSWER);
         lock(&self.pool).links().iter().for_each(|link| _ = link.retire_if_older(token));
         while Instant::now() < until {
             if let Poll::Ready(link) = network.poll_link_in(&self.pool, &self.server) {

@@ -171,8 +171,8 @@ impl Checkpoint {
         is_it: impl Fn(&Commit) -> bool,
     ) -> Result<Has, Error> {
         let (manifest, judge) = (&self.manifest, |commit| if is_it(&commit) { Has::Yes } else { Has::No });
-        let is_heir = self.is_twin_of(other) && manifest.extras.lent.has(other.head().time);
-        let is_kin = self.id == other.id || self.ancestors().contains(&other.id) || is_heir;
+        let has_loan = self.is_twin_of(other) && manifest.extras.lent.has(other.head().time);
+        let is_kin = self.id == other.id || self.ancestors().contains(&other.id) || has_loan;
         let has_diverged =
             other.has_diverged() || manifest.extras.lent.contradict(&other.manifest.extras.lent);
         // A backup compares twins as it retires one.
