@@ -15,8 +15,23 @@ import signal
 import sys
 import time
 
-from lib import CONTROL, TMP, caught_up, cut_off, elsewhere, etcd, follow, free_address, give_up, heal, kill_tree, make, must
-from lib import serve, verdict
+from lib import (
+    CONTROL,
+    TMP,
+    caught_up,
+    cut_off,
+    elsewhere,
+    etcd,
+    follow,
+    free_address,
+    give_up,
+    heal,
+    kill_tree,
+    make,
+    must,
+    serve,
+    verdict,
+)
 
 LONE = "lone" in sys.argv[2:]
 if LONE:
