@@ -157,3 +157,14 @@ machine of two would stop the right one's answers. Either would end `at=` under 
 
 It excused times after a step back even if no commit had been made under it, and after one server's step ahead if any commit of the round was dated ahead. Each now needs a commit that this very fault may have misdated.
 In a round with a second region it excused any failure to open a lost time, and any snapshot's refusal that had the word "fenced". It now takes only the three refusals of a time that the manual has, each in its own region and words.
+
+Three rounds were then run once each, on a debug build and a machine with a load of over 100.
+
+| seed | faults and features | result |
+| --- | --- | --- |
+| 4704 | only servers' clocks, 150 s | every promise kept |
+| 4706 | one server's clock and kills, with a lost source | every promise kept |
+| 4705 | the same, with moves and a promotion | exact history and honest errors kept; **failed** on one move, and on the last reading of one database |
+
+That move went to a server that did not take the database. That reading was busy, since one server took 6.7 s to open its databases after the final crash.
+A starting server's question beside its mark takes 7 s, which is the likely cause. Neither was followed further, and the round was not repeated.
