@@ -19,4 +19,6 @@ A write for which the driver begins a transaction goes ahead, so that a program 
 
 **Cost.** A program that goes on after such an error with no rollback has one more commit fail.
 
-**Still open** on a plain connection (`repeats/bare_loop_confirms_lost_items`). Python's `rollback()` and `commit()` send nothing once SQLite has no transaction, so the extension can't tell the rest of a lost one from the next.
+A loop with a savepoint for each item is [now safe on any connection](savepoints-go-on-after-lost-transaction.md).
+
+**Still open** on a plain connection, for a loop with none (`repeats/caught_error_saves_later_part`). Python's `rollback()` and `commit()` send nothing once SQLite has no transaction, so the extension can't tell the rest of a lost one from the next.

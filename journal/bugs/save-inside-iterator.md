@@ -30,4 +30,7 @@ Only to hold the lock for the whole query would avoid both, as a local file's ro
 the text that `sqlite3_column_text` has handed out: in a trial, a pointer to the first row's value showed the second's. A loop in C binds that very pointer to its write, and would save the wrong value.
 To move the cursor to the newer version would show one query two versions, and this script's loop would never end.
 
+A prototype took the lock again after each commit beside a cursor, and kept it until that closed. The loop then saved all four rows, but three of its rival's four writes were busy.
+After one `fetchone()` and one write, a cursor that was left open kept a writer of another table out, and still did 4 s later. Programs leave such cursors all the time, so it was not kept.
+
 **Test.** `programs/save_inside_iterator_is_left_half_done`, which fails without the fix.

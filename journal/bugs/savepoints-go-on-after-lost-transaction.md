@@ -7,10 +7,11 @@
 **Cause.** The I/O error had ended the whole transaction, and [our late `ROLLBACK TO`](typeorm-stops-committing.md) hid that. The empty transaction that it left ended with one error, which the program took for the next item's.
 The `SAVEPOINT` after that began a new transaction. The package missed it too, since the empty one's `RELEASE` was taken for a commit. A busy error in an item could end in the same way.
 
-**Fix.** After a `ROLLBACK TO` in a failed transaction, an empty one is opened again whenever a statement has ended it, until the program itself says `ROLLBACK`, `COMMIT` or `BEGIN`.
+**Fix.** After a `ROLLBACK TO` or a `SAVEPOINT` in a failed transaction, an empty one is opened again whenever a statement has ended it, until the program itself says `ROLLBACK`, `COMMIT` or `BEGIN`.
+The first form looked only for `ROLLBACK TO`, and missed a holder that has lost its lock, where the `SAVEPOINT` itself is busy.
 That is not done for a transaction that began with `SAVEPOINT`, since such a program may never say one of those.
 Nor is it once statements have gone unheard: one of them may have been the `ROLLBACK`.
 
-**Test.** `repeats/pdo_confirms_transaction_lost_in_outage`, `repeats/function_is_confirmed_after_lost_savepoint`, and the two cases `no_later_savepoint_commits_…`. Each fails without the fix.
+**Test.** `repeats/pdo_confirms_transaction_lost_in_outage`, `function_is_confirmed_after_lost_savepoint`, `unchanged_session_confirms_lost_order`, `bare_loop_confirms_lost_items`, and the two cases `no_later_savepoint_commits_…`. Each fails without the fix.
 
 **Cost.** A program that goes on after such a `ROLLBACK TO` has every statement fail until it ends its transaction.

@@ -22,6 +22,10 @@ It is set only as a file is opened. At other times SQLite may have put the appli
 
 **Still open** if the application has taken both hooks, or `PAGEFOLD_SQLITE_INTERNALS` is `off` (`loops/unheard_with_no_hook_left`). With the progress handler alone, a write to a temporary R-tree that was prepared earlier is unheard too.
 SQLite has no hook that can't be replaced, and relaying more of them would not help, since all can be set with no statement in between.
+
+What is left is to refuse writes in a transaction whose name is unknown. A prototype did, and the script passed. But Python finalizes its own `BEGIN`, so in plain mode
+`set_trace_callback(log)` and then an ordinary `INSERT` gave `SQLITE_READONLY`. It was not kept.
+
 `client/retraced_returning_holds_up_writers` stays as well: that statement has its snapshot before the handler is called, too late for a dry run.
 
 **Test.** `client/finalized_begin_loses_name`, `unheard_exclusive_mode_keeps_header`, `unheard_rollback_keeps_snapshot`, `reset_counts_hide_blob`, `loops/plain_begin_inherits_name` and

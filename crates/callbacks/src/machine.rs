@@ -62,8 +62,8 @@ pub struct Machine<H: HostView> {
     has_left_transaction: bool,
     /// Whether the application has said `BEGIN`, and has since started nothing that ends or replaces that transaction.
     has_begun: bool,
-    /// Whether a `ROLLBACK TO` has told it that this transaction goes on, though it had failed.
-    is_told_open: bool,
+    /// Whether it takes this transaction's failure for that of a savepoint, which it has rolled back to or could not make.
+    goes_on_by_savepoints: bool,
     /// Whether an inner `RELEASE` has failed. SQLite drops the savepoint before it lets its modules write.
     has_lost_savepoint: bool,
     /// What a write or a commit has failed with, if SQLite then rolls back.
@@ -123,7 +123,7 @@ impl<H: HostView> Default for Machine<H> {
             is_thought_open: false,
             has_left_transaction: false,
             has_begun: false,
-            is_told_open: false,
+            goes_on_by_savepoints: false,
             has_lost_savepoint: false,
             refusal: None,
             is_outlived: false,
@@ -148,7 +148,7 @@ impl<H: HostView> Machine<H> {
     pub fn note_unheard_spell(&mut self, host: &H) {
         (self.stepping, self.relayed_commit) = (None, None);
         self.abort.note_unheard_spell(host);
-        (self.has_begun, self.is_told_open) = (false, false);
+        (self.has_begun, self.goes_on_by_savepoints) = (false, false);
     }
 
     /// It is back, and will be told of the end of each running statement.
@@ -285,18 +285,21 @@ impl<H: HostView> Machine<H> {
         let ends = statement.has_verb(&["commit", "end"])
             || statement.rolls_back() && !statement.rolls_back_to_savepoint();
         if ends || statement.begins() || host.autocommit() && statement.has_verb(&["savepoint"]) {
-            (self.has_begun, self.is_told_open) = (statement.begins(), false);
+            (self.has_begun, self.goes_on_by_savepoints) = (statement.begins(), false);
         }
     }
 
-    /// One has ended, and may have taken the failed transaction with it. An application that has been told that its own goes on
-    /// takes any error for that of one savepoint. So it is given an empty one, or its next `SAVEPOINT` would begin one that commits.
+    /// One has ended, and may have taken the failed transaction with it. An application that goes on by savepoints
+    /// takes any error for that of one. So it is given an empty one, or its next `SAVEPOINT` would begin one that commits.
     pub fn keep_stand_in(&mut self, host: &H, ended: H::Statement<'_>) -> Option<Recovery> {
         let has_failed = self.abort.reason().is_some() || self.abort.is_standing_in();
-        self.is_told_open |=
-            has_failed && self.has_begun && !host.autocommit() && ended.rolls_back_to_savepoint();
-        let is_due =
-            self.is_told_open && host.autocommit() && host.running().all(StatementView::is_waiting_query);
+        let is_lost = host.autocommit();
+        self.goes_on_by_savepoints |= self.has_begun
+            && (has_failed && !is_lost && ended.rolls_back_to_savepoint()
+                || (has_failed || is_lost) && ended.has_verb(&["savepoint"]));
+        let is_due = self.goes_on_by_savepoints
+            && host.autocommit()
+            && host.running().all(StatementView::is_waiting_query);
         is_due.then(|| {
             self.abort.note_reported_rollback(Error::Busy(ROLLED_BACK.into()));
             Recovery::Reopen

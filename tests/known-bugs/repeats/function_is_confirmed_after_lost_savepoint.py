@@ -20,7 +20,7 @@ db.executescript(
 )
 PROGRAM = """
     import json, os, signal, sqlite3
-    db, server, items = pagefold.connect('shop'), int(sys.argv[2]), []
+    db, server, items = CONNECTION, int(sys.argv[2]), []
     def check():
         if CONTROL:
             raise sqlite3.IntegrityError('sold out')
@@ -54,6 +54,10 @@ PROGRAM = """
     except sqlite3.Error:
         print('null')
 """
-told = json.loads(must(py(PROGRAM, server.pid)))
-rows = [line for (line,) in db.execute("SELECT line FROM log")]
-verdict(told and told != rows, f"confirmed: {told}; saved: {rows}")
+for connection in "pagefold.connect('shop')", "sqlite3.connect(pagefold.uri('shop'), uri=True)":
+    db.execute("DELETE FROM log")
+    told = json.loads(must(py(PROGRAM.replace("CONNECTION", connection), server.pid)))
+    rows = [line for (line,) in db.execute("SELECT line FROM log")]
+    if told and told != rows:
+        verdict(True, f"confirmed on {connection}: {told}; saved: {rows}")
+verdict(False, "nothing was confirmed that is not saved")

@@ -67,6 +67,18 @@ impl Database {
         unheard.map_or(Ok(()), |host| self.listen_again_or_refuse(&host))
     }
 
+    /// A read has failed. If it was for a reset that goes unheard it must wait, and without SQLite's memory only a probe tells.
+    pub(super) fn look_for_unheard_reset(&mut self) {
+        let is_open =
+            |it: Statement<'_>| it.answers_before_it_ends() && it.may_be_at_a_row() && it.sql().is_some();
+        let is_at_risk =
+            |host: Host| !host.can_listen_again() && !host.autocommit() && host.running().any(is_open);
+        if self.machine.stepping().is_some() && self.host.is_some_and(is_at_risk) {
+            // A connection that has to be refused is so at its next snapshot.
+            _ = self.check_hearing_now();
+        }
+    }
+
     fn listen_again_or_refuse(&mut self, host: &Host) -> Result<(), Failure> {
         if host.learn_to_listen_again() {
             self.listen_again();
