@@ -19,3 +19,4 @@ Nor can it be made to refuse, since its look for the super-journal never fails.
 
 **Cost.** One more sync for such a commit. After such a crash the local file can't be used until the cluster answers. If it never will, as when the snapshot has left the history, the error says how to decide by hand (`outcomes/local_file_outlives_its_voucher`).
 A program that names its cluster only in a URI, and uses the local file first, is refused until it is given `PAGEFOLD_URL` (`outcomes/program_with_url_never_starts_again`). An independent test found both. Either was a silent loss before.
+An address in the voucher would help only where no token is needed, since a token in the URI is not known by then either. That was not built.
