@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""On a plain `sqlite3` connection, `commit()` saves only a transaction's later part if it has caught an outage's error and gone on.
+"""On a plain `sqlite3` connection, a transaction that catches an outage's error and goes on has only its later part saved.
 
 Cause: SQLite rolls the transaction back for an I/O error, and the driver begins another. The control has no outage.
 """
