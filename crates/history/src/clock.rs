@@ -116,6 +116,10 @@ pub(crate) struct Reading {
     pub stepped: i64,
     /// Whether the other machines' last word is against it, and they have yet to overrule it.
     pub is_disputed: bool,
+    /// How late it may be, if the other machines' word is ahead of the date and has not overruled it.
+    pub may_be: Option<Timestamp>,
+    /// How early it may be, if the date has just stepped and most machines' word is behind it.
+    pub may_only_be: Option<Timestamp>,
     /// The date since which it has been agreed on this course.
     agreed_since: Option<Timestamp>,
     /// The course before this one, if most machines bore that out, and the date up to which they did.
@@ -153,6 +157,10 @@ struct Evidence {
     possible: Option<Count>,
     /// The middle one of three or more machines' clocks.
     majority: Option<Count>,
+    /// The same before any verdict, or the only other machine's clock.
+    word: Option<Count>,
+    /// By how much that may be too early.
+    age_of_word: Duration,
     /// This machine's clock, when that overruled it. It stays overruled until it steps.
     overruled: Option<Count>,
     /// This machine's clock, when two others' reports last bore it out. Those may have been dead servers' last.
@@ -199,6 +207,10 @@ impl TrustedClock {
         let Some(&upper) = others.get(others.len() / 2) else { return };
         // Half of the clocks are no majority.
         let middle = wall.clamp(others[(others.len() - 1) / 2], upper);
+        {
+            let mut evidence = self.evidence.lock();
+            (evidence.word, evidence.age_of_word) = (Some(Count { time: middle, at }), age);
+        }
         let has_stepped = self.majority().is_some_and(|time| differ(time, wall));
         let is_overruled = differ(date, wall) && !are_far_apart(date, middle);
         // One look may miss a machine.
@@ -323,18 +335,43 @@ impl TrustedClock {
             let until = Timestamp(it.date.0.saturating_sub(micros(TO_OVERRULE)));
             (it.agreed_since? <= until).then_some((it.course, until))
         });
+        let unbroken_since = unbroken.map_or(date, |it| it.unbroken_since);
+        let is_disputed = majority.is_some_and(|time| differ(time, date)) || self.is_suspected();
+        // Without a step, the word may only have been held up.
+        let has_just_stepped =
+            stepped.unsigned_abs() > micros(SKEW) && date < after(unbroken_since, TO_OVERRULE);
+        let word = self.recent(|it| it.word).min(majority);
         *last.insert(Reading {
             date,
             course,
-            unbroken_since: unbroken.map_or(date, |it| it.unbroken_since),
+            unbroken_since,
             is_possible: date >= EARLIEST_DATE,
             is_alone: self.is_alone(),
             is_agreed,
             stepped,
-            is_disputed: majority.is_some_and(|time| differ(time, date)) || self.is_suspected(),
+            is_disputed,
+            may_be: self.may_be(date, majority, stepped),
+            may_only_be: word
+                .filter(|time| is_disputed && has_just_stepped && after(*time, TOLERANCE) < date),
             agreed_since: is_agreed.then(|| unbroken.and_then(|it| it.agreed_since).unwrap_or(date)),
             borne_out: unbroken.map_or(borne_out, |it| it.borne_out),
         })
+    }
+
+    /// See [`Reading::may_be`]. One other machine's word counts only as far as the date has `stepped` back.
+    fn may_be(&self, date: Timestamp, majority: Option<Timestamp>, stepped: i64) -> Option<Timestamp> {
+        let Evidence { word, age_of_word, .. } = *self.evidence.lock();
+        let is_ahead = |time: &Timestamp| *time > after(date, TOLERANCE);
+        let word = word.filter(|it| it.age(&*self.clock) < OLDEST_WORD).map(|it| it.now(&*self.clock));
+        let said = word.filter(is_ahead).map(|time| after(time, age_of_word));
+        let unstepped = Timestamp(date.0.saturating_add_signed(stepped.saturating_neg()));
+        let time = match majority {
+            Some(_) if self.is_suspected() => said.or(majority),
+            Some(_) => said.map(|it| it.min(unstepped)).max(majority),
+            None => said.map(|it| it.min(unstepped)),
+        };
+        // All clocks may have been that far ahead, and be put right one by one.
+        time.filter(is_ahead).filter(|time| *time <= after(date, MOST_DISAGREEMENT + OLDEST_WORD))
     }
 
     /// Looks for a step of the date. The sooner one is seen, the fewer times it puts in doubt.

@@ -338,6 +338,22 @@ impl Steps {
         }
     }
 
+    /// Takes note of the times between a commit's date and the other machines' word, since the database may have come after
+    /// the date went wrong, and may leave before that is overruled. Returns how far they reach, if it is past `noted`.
+    pub fn note_dispute(&mut self, dated: Timestamp, now: &Reading, noted: Timestamp) -> Option<Timestamp> {
+        let early = now.may_be.filter(|made| *made > after(dated, SKEW)).map(|made| (dated, made));
+        // A step ahead that was measured has its own doubt, which ends with the step if all machines have taken that.
+        let is_measured =
+            || self.open.last().is_some_and(|it| it.is_measured && it.by > 0 && it.to >= self.since);
+        let late = now.may_only_be.filter(|_| !is_measured()).map(|made| (made, dated));
+        let (from, to) = early.or(late).filter(|(_, to)| *to > noted)?;
+        // The margin spares a write for each commit.
+        let doubt = Misdated::new(from, after(to, SKEW))?;
+        doubt.add_to(&mut self.settled);
+        self.revision += 1;
+        Some(doubt.until)
+    }
+
     /// Takes note that commits which were made after a time have been dragged along to `time`.
     pub fn note_dragged(&mut self, made_after: Timestamp, time: Timestamp) {
         // They lie a microsecond apart, so the margin spares a write for each.

@@ -111,6 +111,8 @@ pub(crate) struct Timeline {
     logged_steps: (u64, Version),
     /// The end of the doubt that this owner has last noted for commits which it dragged along.
     dragged_until: Timestamp,
+    /// The same for commits whose dates the other machines dispute.
+    disputed_until: Timestamp,
     /// In a mirror, the time up to which this owner has heard that it has every commit.
     pub mirrored_through: Timestamp,
     limit: Option<TimeLimit>,
@@ -151,6 +153,7 @@ impl Timeline {
             steps: steps.unwrap_or_default(),
             inherited_belief: manifest.believed.time,
             dragged_until: Timestamp(0),
+            disputed_until: Timestamp(0),
             mirrored_through: Timestamp(0),
             limit: None,
         };
@@ -193,6 +196,8 @@ impl History {
             timeline.steps.note_dragged(made_after, dated);
             timeline.dragged_until = after(dated, SKEW);
         }
+        let noted = timeline.disputed_until;
+        timeline.disputed_until = timeline.steps.note_dispute(dated, &now, noted).unwrap_or(noted);
         if timeline.logged_steps.0 != timeline.steps.revision {
             timeline.logged_steps = (timeline.steps.revision, version);
         }

@@ -885,6 +885,51 @@ async fn a_date_that_was_put_back_costs_after_a_reboot_only_the_times_just_after
 }
 
 #[tokio::test]
+async fn a_commit_of_a_passing_owner_that_the_others_say_is_slow_shows_at_no_earlier_time() {
+    for (others, has_started_slow) in [(2, false), (1, false), (2, true)] {
+        let world = World::new();
+        let (mut db, mut slow) = (world.create(1).await, world.server());
+        db.load(10).await;
+        world.clock.pass(HOUR);
+        let (word, age) = (vec![world.clock.wall(); others], Duration::from_millis(50));
+        slow.trusted_clock().compare_within(word.clone(), age);
+        slow.trusted_clock().watch();
+        world.clock.jump(-40_000_000);
+        if has_started_slow {
+            slow = world.server();
+            slow.trusted_clock().compare_within(word.clone(), age);
+        }
+        db.move_to(slow).await;
+        let commit = db.edit([1]).await;
+        db.move_to(world.server()).await;
+        world.clock.jump(40_000_000);
+        world.clock.pass(HOUR);
+        db.move_to(world.server()).await;
+        assert!(is_unknown(db.history.version_at(Timestamp(word[0].0 - 1)).await));
+        assert_eq!(db.history.version_at(Timestamp(word[0].0 + 5_000_000)).await.unwrap(), commit);
+    }
+}
+
+#[tokio::test]
+async fn a_commit_of_a_new_owner_whose_date_has_just_stepped_ahead_is_missing_at_no_later_time() {
+    let world = World::new();
+    let (mut db, fast) = (world.create(1).await, world.server());
+    db.load(10).await;
+    world.clock.pass(HOUR);
+    let made = world.clock.wall();
+    fast.trusted_clock().compare_within(vec![made; 2], Duration::from_millis(50));
+    fast.trusted_clock().watch();
+    world.clock.jump(40_000_000);
+    db.move_to(fast).await;
+    let commit = db.edit([1]).await;
+    world.clock.jump(-40_000_000);
+    world.clock.pass(HOUR);
+    db.move_to(world.server()).await;
+    assert!(is_unknown(db.history.version_at(Timestamp(made.0 + 1)).await));
+    assert_eq!(db.history.version_at(Timestamp(made.0 + 45_000_000)).await.unwrap(), commit);
+}
+
+#[tokio::test]
 async fn a_time_after_a_step_waits_for_the_other_machines_to_judge_that() {
     for is_common in [false, true] {
         let world = World::new();
