@@ -4,6 +4,8 @@ Run each as `SCRIPT BIN_FOLDER [control]`. Any failure of the set-up exits with 
 """
 
 import atexit
+import contextlib
+import glob
 import json
 import os
 import shutil
@@ -36,9 +38,12 @@ def kill_tree(process):
     """Kills a process that we started, and its children."""
     if process.poll() is None:
         process.send_signal(signal.SIGSTOP)
-        for task in os.listdir(f"/proc/{process.pid}/task"):
-            for pid in open(f"/proc/{process.pid}/task/{task}/children").read().split():
-                os.kill(int(pid), signal.SIGKILL)
+        # The process, a thread or a child may end at any moment.
+        for path in glob.glob(f"/proc/{process.pid}/task/*/children"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(path) as listed:
+                for pid in listed.read().split():
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(int(pid), signal.SIGKILL)
         process.kill()
     process.wait()
 

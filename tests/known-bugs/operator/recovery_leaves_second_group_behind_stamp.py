@@ -33,6 +33,12 @@ def put_back():
         os.rename(TMP + "/copy", TMP + "/etcd1")
 
 
+def is_well():
+    """As `status` has it, but for the rows of cells, which say only how full the disk is."""
+    nodes = json.loads(pf(url, "status", "--json").stdout or "[]")
+    return nodes and all(node["healthy"] or node["name"].startswith("cell ") for node in nodes)
+
+
 groups = [etcd("etcd0"), etcd("etcd1")]
 STORES = "--etcd", groups[0].url, "--etcd", groups[1].url, "--packs", TMP + "/packs"
 servers = [serve(f"server{home}", free_address(), *STORES, "--home", home) for home in (0, 1)]
@@ -43,5 +49,4 @@ restart_second(put_back)
 wait_for(lambda: servers[1].address in pf(url, "status").stdout) or give_up("the second server has not joined")
 must(url, "recover")
 must(url, "recover")
-is_well = wait_for(lambda: pf(url, "status").returncode == 0, 20)
-verdict(not is_well, "after two recoveries:\n" + pf(url, "status").stdout)
+verdict(not wait_for(is_well, 20), "after two recoveries:\n" + pf(url, "status").stdout)

@@ -4,7 +4,9 @@ Run each as `SCRIPT BIN_FOLDER`, with a Python that can load extensions. `SCRIPT
 """
 
 import atexit
+import contextlib
 import datetime
+import glob
 import json
 import os
 import shutil
@@ -37,9 +39,12 @@ def kill_tree(process):
     """Kills a process that we started, and its children."""
     if process.poll() is None:
         process.send_signal(signal.SIGSTOP)
-        for task in os.listdir(f"/proc/{process.pid:.0f}/task"):
-            for pid in open(f"/proc/{process.pid:.0f}/task/{task}/children").read().split():
-                os.kill(int(pid), signal.SIGKILL)
+        # The process, a thread or a child may end at any moment.
+        for path in glob.glob(f"/proc/{process.pid}/task/*/children"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(path) as listed:
+                for pid in listed.read().split():
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(int(pid), signal.SIGKILL)
         process.kill()
     process.wait()
 
