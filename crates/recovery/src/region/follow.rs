@@ -59,8 +59,10 @@ pub struct Lag {
 #[derive(Default)]
 struct Entry {
     is_live: bool,
-    /// Whether the source has dropped it, and the follower may yet lack some of it.
+    /// Whether the source has dropped it, and the follower may yet lack that drop or some of its commits.
     is_drop_due: bool,
+    /// Whether the source had no record of it at the last look. Its copy then waits for an operator, and lacks nothing.
+    is_orphan: bool,
     has_copy: bool,
     is_running: bool,
     /// When its last task ended. An earlier census does not show what that did.
@@ -258,9 +260,19 @@ impl Following {
         for (key, subject) in subjects {
             let entry =
                 entries.entry(key.clone()).or_insert_with(|| Entry { through: key.1, ..Entry::default() });
+            let is_unsettled = entry.settled.as_ref().is_none_or(|it| it.original != subject.original);
+            entry.is_orphan &= subject.original == Original::Unlisted;
+            entry.is_drop_due = match subject.original {
+                Original::Live(_) | Original::Lost => false,
+                Original::Dropped(..) => is_unsettled,
+                Original::Unlisted if entry.is_orphan => false,
+                // A task that began before the drop may still be making a copy.
+                Original::Erased(_) | Original::Unlisted => {
+                    subject.live_copy().is_some()
+                        || (entry.is_live || entry.is_drop_due) && (entry.is_running || is_unsettled)
+                }
+            };
             entry.is_live = matches!(subject.original, Original::Live(_) | Original::Lost);
-            entry.is_drop_due = matches!(subject.original, Original::Dropped(..))
-                && entry.settled.as_ref().is_none_or(|it| it.original != subject.original);
             if entry.is_running || entry.ended > Some(counted) {
                 continue;
             } else if entry.settled.as_ref() == Some(&subject) {
@@ -274,6 +286,8 @@ impl Following {
                 let outcome = this.tend(&key, &subject).await;
                 this.change(&key, |entry| {
                     (entry.is_running, entry.ended) = (false, Some(Instant::now()));
+                    entry.is_orphan =
+                        subject.original == Original::Unlisted && matches!(outcome, Err(Error::Refused(_)));
                     entry.settled = outcome.is_ok().then_some(subject);
                     entry.problem =
                         outcome.err().filter(|it| !is_gone(it)).map(|it| format!("{}: {it}", key.0));
