@@ -23,6 +23,8 @@ pub fn write_request<T>(request: &Request<T>) -> Option<Request> {
     }
     let Request::Cluster(Cluster::Region(request)) = request else { return None };
     Some(Request::Cluster(Cluster::Region(match request {
+        // It would lift even the fence of a promotion that is complete. Without a fence there is nothing to change.
+        region::Request::ChangeFrom(_, region::Change::Resume) => region::Request::Describe,
         region::Request::ChangeFrom(_, change) => region::Request::Change(change.clone()),
         // It would honour none of these. The overview still shows whether a fence has held so far.
         region::Request::Seal(_)

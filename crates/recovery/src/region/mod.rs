@@ -81,6 +81,16 @@ impl Cluster {
     pub async fn resume(&self, seen: &Overview, forgets: bool) -> Result<(), Error> {
         let change = if forgets { Change::ForgetFollower } else { Change::Resume };
         let Overview { ties, server, .. } = self.change_from(seen, change).await?;
+        // A server of protocol version 5 has only been asked for the ties.
+        if ties.followed().is_some() {
+            return Err(Error::Refused("this cluster is the follower; run that on its source".into()));
+        } else if ties.is_fenced {
+            return Err(Error::Refused(
+                "the source stays fenced, since the follower has been promoted, or may be at any moment; run `pagefold \
+                 promote` there. If it will never be used, pass --forget-follower here"
+                    .into(),
+            ));
+        }
         // The word is tied to a moment, so that it counts for nothing if it is read after a pause or a restart.
         if let Some(follower) = ties.follower
             && let Answer::Heads(_, Some(doubt)) = self.ask_server(&server, Request::Heads).await?

@@ -50,7 +50,14 @@ pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Erro
         own.ties.source.ok_or_else(|| Error::Refused("this cluster follows no other".into()))?.identity;
     let (promotion, is_reached) = match (own.ties.promotion, source_is_down) {
         (Some(promotion), _) => (promotion, false),
-        (None, false) => (Promotion::Whole(pair.take_over(source, own.identity).await?), true),
+        (None, false) => match pair.take_over(source, own.identity).await {
+            Ok(date) => (Promotion::Whole(date), true),
+            // Another run has overtaken this one, so the advice to lift the fence would be wrong.
+            Err(_) if pair.follower.overview().await.is_ok_and(|it| it.ties.promotion.is_some()) => {
+                return Box::pin(promote(pair, source_is_down)).await;
+            }
+            Err(error) => return Err(error),
+        },
         (None, true) => match pair.look_for_source(source).await {
             Ok(()) => (pair.take_what_there_is(source, own.identity).await, true),
             Err(error) => (pair.do_without(error), false),
@@ -71,9 +78,9 @@ pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Erro
     };
     pair.open_all(&mut promoted, own.ties.promotion.is_none()).await?;
     if is_reached || own.ties.promotion.is_some() {
-        match pair.source.change(Change::Fence(own.identity)).await {
+        match pair.fence_again(own.identity).await {
             // A server of protocol version 5 heeds no seal.
-            Ok(fenced) if pair.drained_at.get().is_some_and(|serial| serial != fenced.ties.serial) => {
+            Ok(false) if promoted.is_whole => {
                 return Err(Error::Refused(
                     "the follower is promoted, but the source's fence was lifted meanwhile, so that may have later commits. \
                      It is fenced again; compare `pagefold log` in both, and export what only the source has"
@@ -164,6 +171,15 @@ impl Pair {
         has_held
             .then_some(sealed.date)
             .ok_or_else(|| Error::Refused("the source's fence may have been lifted meanwhile".into()))
+    }
+
+    /// Says whether the source was fenced already, and has been since its last commits if this run took those.
+    async fn fence_again(&self, follower: u64) -> Result<bool, Error> {
+        let held = match self.drained_at.get() {
+            Some(serial) => serial,
+            None => self.source.overview().await?.ties.serial,
+        };
+        Ok(self.source.change(Change::Fence(follower)).await?.ties.serial == held)
     }
 
     fn do_without(&self, error: Error) -> Promotion {

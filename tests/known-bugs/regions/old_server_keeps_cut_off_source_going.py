@@ -1,0 +1,47 @@
+#!/usr/bin/python3
+"""A source that still has a server of 5645dc8 (PREVIOUS) is cut off from a running `follow`, and goes on acknowledging commits
+after `promote --source-is-down`.
+
+Cause: that server does not listen for `follow`. It stays sure for as long as it reaches etcd, and its pulse keeps the others sure
+(server/src/region/guard.rs). See journal/bugs/old-server-keeps-cut-off-source-going.md.
+
+Control: both servers are of this release.
+"""
+
+import time
+
+from lib import (
+    BIN,
+    CONTROL,
+    TMP,
+    caught_up,
+    cut_off,
+    elsewhere,
+    etcd,
+    follow,
+    give_up,
+    heal,
+    kill_tree,
+    make,
+    must,
+    previous,
+    serve,
+    using,
+    verdict,
+)
+
+shared = "127.0.0.1:0", "--etcd", etcd("etcd").url, "--packs", TMP + "/packs"
+time.sleep(2)
+with using(BIN if CONTROL else previous()):
+    old = serve("old", *shared)
+new, follower = serve("new", *shared), serve("follower")
+make(new, "shop")
+following = follow(new.url, follower.url, "--json")
+caught_up(following) or give_up(following.said())
+cut_off(old.address, new.address)
+must(follower.url, "promote", "--source-is-down")
+# Or else it would fence the source, which this script must now reach.
+kill_tree(following)
+heal()
+answers = [elsewhere(it.url, "shop", "INSERT INTO t VALUES (2)") for it in (new, follower)]
+verdict(answers == [[], []], f"the old source and the promoted follower answer a write with {answers}")
