@@ -21,6 +21,13 @@ impl Anchored {
         if store.may_be_unmounted() { Arc::new(Self { store, had_marker: false.into() }) } else { store }
     }
 
+    /// For a place that may be no backup, or one whose marker is lost or unreadable.
+    pub async fn if_marked(store: Arc<dyn PackStore>) -> Arc<dyn PackStore> {
+        let is_marked =
+            store.may_be_unmounted() && store.cell_count() == 1 && store.get(BACKUP_MARKER).await.is_ok();
+        if is_marked { Arc::new(Self { store, had_marker: true.into() }) } else { store }
+    }
+
     async fn check(&self) -> Result<(), PackError> {
         let had_marker = self.had_marker.load(SeqCst);
         match self.store.get(BACKUP_MARKER).await {
@@ -37,6 +44,20 @@ impl Anchored {
         let outcome = request.await;
         self.check().await.and(outcome)
     }
+
+    /// Asks again if nothing is found, since a whole unmount can fit between the two looks at the marker.
+    async fn read<T, F: Future<Output = Result<T, PackError>>>(
+        &self,
+        request: impl Fn() -> F,
+        is_empty: fn(&T) -> bool,
+    ) -> Result<T, PackError> {
+        match self.guard(request()).await {
+            Err(PackError::Missing(_)) => {}
+            Ok(found) if is_empty(&found) => {}
+            outcome => return outcome,
+        }
+        self.guard(request()).await
+    }
 }
 
 #[async_trait]
@@ -46,19 +67,19 @@ impl PackStore for Anchored {
     }
 
     async fn get(&self, name: &str) -> Result<Bytes, PackError> {
-        self.guard(self.store.get(name)).await
+        self.read(|| self.store.get(name), |_| false).await
     }
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
-        self.guard(self.store.get_range(name, range)).await
+        self.read(|| self.store.get_range(name, range.clone()), |_| false).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
-        self.guard(self.store.list(folder)).await
+        self.read(|| self.store.list(folder), Vec::is_empty).await
     }
 
     async fn folders(&self) -> Result<Vec<String>, PackError> {
-        self.guard(self.store.folders()).await
+        self.read(|| self.store.folders(), Vec::is_empty).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {

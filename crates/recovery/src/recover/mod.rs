@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::Error::Invalid;
 use pagefold_client::{Listing, Name, Partial};
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use self::outage::Down;
 use self::plan::Plan;
+use crate::anchored::Anchored;
 use crate::histories::{Source, Tip};
 use crate::rescue::{Choice, Rescue, rebuild, salvage};
 use crate::survey::Survey;
@@ -142,7 +144,7 @@ pub async fn recover(
     options: &Options,
     progress: &Progress,
 ) -> Result<Report, Error> {
-    let run = fastrand::u64(..);
+    let (run, from) = (fastrand::u64(..), OptionFuture::from(from.map(Anchored::if_marked)).await);
     let work = |outage| survey_and_recover(cluster, from.as_ref(), options, progress, run, outage);
     if options.dry_run {
         return work(None).await;
