@@ -231,11 +231,8 @@ impl Walk<'_> {
             return Ok(true);
         }
         let Some(row) = self.search(later, table, &columns, version)? else { return Ok(false) };
-        self.key = match (table.key_of(&row), row.rowid) {
-            (key, Some(rowid)) if key.contains(&Datum::Null) => vec![format!("rowid={rowid}")],
-            (key, _) => key.iter().map(value::key).collect(),
-        };
-        self.is_text = false;
+        let Some(key) = value::row_key(&table.key_of(&row), row.rowid) else { return Ok(false) };
+        (self.key, self.is_text) = (key, false);
         Ok(true)
     }
 

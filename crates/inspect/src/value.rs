@@ -74,7 +74,21 @@ pub fn csv_line(values: &[Datum]) -> Vec<u8> {
     line
 }
 
-/// A part of a key, which [`blame`](crate::blame) takes back as just this value.
+/// Whether this is text that is not UTF-8, and so cannot be typed.
+pub fn is_invalid_text(value: &Datum) -> bool {
+    matches!(value, Datum::Text(text) if str::from_utf8(text).is_err())
+}
+
+/// What [`blame`](crate::blame) takes back as just this row, if anything.
+pub fn row_key(parts: &[Datum], rowid: Option<i64>) -> Option<Vec<String>> {
+    let is_invalid = parts.iter().any(is_invalid_text);
+    match rowid {
+        Some(rowid) if is_invalid || parts.contains(&Datum::Null) => Some(vec![format!("rowid={rowid}")]),
+        _ => (!is_invalid).then(|| parts.iter().map(key).collect()),
+    }
+}
+
+/// A part of a key, which [`blame`](crate::blame) takes back as just this value unless it [`is_invalid_text`].
 pub fn key(value: &Datum) -> String {
     match value {
         Datum::Real(number) if number.is_infinite() => format!("{}e999", number.signum()),

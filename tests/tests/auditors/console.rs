@@ -159,6 +159,18 @@ fn what_it_shows_and_saves_is_whole_and_true() {
 }
 
 #[test]
+fn it_tells_unusual_values_apart_and_sorts_them() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run(
+        r#"CREATE TABLE t(k PRIMARY KEY, v); CREATE TABLE w(k PRIMARY KEY, v) WITHOUT ROWID;
+           BEGIN; INSERT INTO t VALUES (CAST(x'6180' AS TEXT), 1), ('a\x80', 2), (x'00', 3), ('x''00''', 4),
+             (CAST(x'80' AS TEXT), 5), (CAST(x'3d272c2280' AS TEXT), 6);
+           INSERT INTO w SELECT * FROM t WHERE v < 3; COMMIT"#,
+    );
+    browse(&pagefold, "invalidKeys sorting kinds");
+}
+
+#[test]
 fn it_says_when_the_cluster_is_out_and_recovers() {
     let pagefold = Pagefold::serve();
     pagefold.open("shop").run("CREATE TABLE t(a)");

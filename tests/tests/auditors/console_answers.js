@@ -49,6 +49,35 @@ function stepsOn(page, session) {
         }
       }
     },
+    async invalidKeys() {
+      for (const [view, count] of [["table=t", 6], ["table=w", 1], ["view=compare", 7]]) {
+        await open(`db=shop&${view}`, "History");
+        const rows = await page.$$eval("tr:has(td a)", (all) =>
+          all.map((row) => [row.querySelector("a").hash.slice(1), [...row.querySelectorAll(".value")].at(-1).innerText]));
+        for (const [link, value] of rows) {
+          await open(link, "Follow");
+          assert.equal((await texts("td")).at(-1), value, link);
+        }
+        assert.equal(rows.length, count, view);
+      }
+    },
+    async sorting() {
+      const sorted = ["-inf", "-9007199254740993", "-9007199254740992", "-5", "0.5", "9007199254740992.0", "9007199254740993", "1e21", "inf"];
+      const values = [4, 2, 8, 6, 3, 0, 7, 1, 5].map((at) => `(${sorted[at].replace("inf", "9e999")})`);
+      await open(`db=shop&view=sql&sql=${encodeURIComponent(`VALUES ${values}`)}`, "9 rows");
+      for (const [order, expected] of [["ascending", sorted], ["descending", sorted.toReversed()]]) {
+        await page.locator("th button").click();
+        await page.waitForSelector(`th[aria-sort=${order}]`);
+        assert.deepEqual(await texts("td"), expected);
+      }
+    },
+    async kinds() {
+      const lines = ["'a' || x'80',1", '"a\\x80",2', "x'00',3", `"x'00'",4`, "x'80' || '',5", "'=''' || x'2c2280',6"];
+      await open("db=shop&table=t", "rows 1 to");
+      assert.deepEqual((await saved("t.csv")).slice(1), lines);
+      await open("db=shop&view=compare&table=t", "6 inserted");
+      assert.deepEqual((await saved("pagefold.csv")).slice(1).sort(), lines.map((line) => `"inserted",${line}`).sort());
+    },
     async filter() {
       for (const [sought, count] of [["émile", 1], ["null", 2], ["1e21", 1], ["00FF", 1], ["nothing", 0]]) {
         await open(`db=shop&table=t&find=${sought}`, "Save as CSV");

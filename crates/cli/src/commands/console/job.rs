@@ -1,5 +1,6 @@
 //! What the page asks that reads a database's rows or its schema. Each answer is cut to a size that a browser can show.
 
+use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use anyhow::ensure;
@@ -100,7 +101,8 @@ fn open(database: &Name, version: Version) -> anyhow::Result<Connection> {
     // The page's filter. SQLite would write some values in another way, and knows the case of ASCII only.
     let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
     db.create_scalar_function("pagefold_shows", 2, flags, |call| {
-        let [shown, sought] = [0, 1].map(|at| value::text(&value::datum(call.get_raw(at))).to_uppercase());
+        let [shown, sought] =
+            [0, 1].map(|at| value::text(&legible(&value::datum(call.get_raw(at)))).to_uppercase());
         Ok(shown.contains(&sought))
     })?;
     Ok(db)
@@ -129,7 +131,7 @@ fn all_rows(db: &Connection, sql: &str) -> anyhow::Result<Value> {
     while let Some(row) = rows.next()? {
         let cells = (0..row.as_ref().column_count()).map(|at| {
             let value = value::datum(row.get_ref_unwrap(at));
-            let text = value::text(&value);
+            let text = value::text(&legible(&value));
             bytes += size_of::<Value>() + text.len();
             json!([kind(&value), text])
         });
@@ -151,10 +153,7 @@ fn differences(mut diff: Diff, most_rows: usize) -> anyhow::Result<Value> {
             room -= columns.len();
             let cells: Value = table.cells(&change).map(|[old, new]| cells.pair(old, new)).collect();
             let rowid = change.after.as_ref().or(change.before.as_ref()).and_then(|row| row.rowid);
-            let key: Value = match (table.key(&change).1, rowid) {
-                (key, Some(rowid)) if key.contains(&Datum::Null) => json!([format!("rowid={rowid}")]),
-                (key, _) => key.iter().map(value::key).collect(),
-            };
+            let key = value::row_key(&table.key(&change).1, rowid);
             rows.push(json!({"change": change.verb(), "key": key, "cells": cells}));
             Ok(ControlFlow::Continue(()))
         })?;
@@ -228,7 +227,8 @@ impl Cells {
 
     /// Its kind and its text, since JavaScript would round a large number. If that is cut, the whole follows, or a null.
     fn one(&mut self, value: &Datum, other: Option<&Datum>) -> Value {
-        let (shown, whole) = (value::excerpt(value, other, VALUE_LENGTH), value::text(value));
+        let (own, other) = (legible(value), other.map(legible));
+        let (shown, whole) = (value::excerpt(&own, other.as_deref(), VALUE_LENGTH), value::text(&own));
         if shown == whole {
             return json!([kind(value), shown]);
         }
@@ -238,10 +238,30 @@ impl Cells {
     }
 }
 
+/// Text that is not UTF-8 becomes SQL, as in `'M' || x'fc' || 'ller'`. That needs no quotes in CSV, unlike any valid text.
+fn legible(value: &Datum) -> Cow<'_, Datum> {
+    let (Datum::Text(text), true) = (value, value::is_invalid_text(value)) else {
+        return Cow::Borrowed(value);
+    };
+    let marked = text.utf8_chunks().flat_map(|chunk| {
+        let valid = chunk.valid().bytes().map(|byte| (!b",\"\r\n".contains(&byte), byte));
+        valid.chain(chunk.invalid().iter().map(|byte| (false, *byte)))
+    });
+    let part = |run: &[(bool, u8)]| {
+        let bytes = run.iter().map(|(_, byte)| *byte).collect();
+        value::key(&if run[0].0 { Datum::Text(bytes) } else { Datum::Blob(bytes) })
+    };
+    let parts = Vec::from_iter(Vec::from_iter(marked).chunk_by(|a, b| a.0 == b.0).map(part));
+    // Without a text among its parts it would look like a blob.
+    let end = if parts.len() == 1 { " || ''" } else { "" };
+    Cow::Owned(Datum::Text((parts.join(" || ") + end).into_bytes()))
+}
+
 fn kind(value: &Datum) -> &'static str {
     match value {
         Datum::Null => "null",
         Datum::Integer(_) | Datum::Real(_) => "number",
+        Datum::Text(_) if value::is_invalid_text(value) => "invalid",
         Datum::Text(_) => "text",
         Datum::Blob(_) => "blob",
     }

@@ -118,10 +118,10 @@ async function rowsCard(query, name, view, offset) {
   const declared = layout.rows.flatMap(([, [kind, column, whole]]) => (kind === "null" ? [] : [quoted(whole ?? column)]));
   const isFree = (alias) => layout.rows[0]?.[2][1] === "0" && !columns.some((it) => it.toLowerCase() === alias);
   const key = isStored ? [...declared, ...["_rowid_", "rowid", "oid"].filter(isFree).slice(0, 1)] : [];
-  // Only its rowid tells a row with a null in its key from others.
+  // Only its rowid tells a row with a null in its key from others. Nor can an address hold text that is not UTF-8.
   const historyLink = (cells) => {
     const parts = cells.slice(0, declared.length || key.length);
-    if (parts.length && parts.every(([kind, , whole]) => kind !== "null" && whole !== null)) return followLink(name, parts.map(keyPart));
+    if (parts.length && parts.every(([kind, , whole]) => kind !== "null" && kind !== "invalid" && whole !== null)) return followLink(name, parts.map(keyPart));
     return key.length > parts.length && followLink(name, [`rowid=${cells[parts.length][1]}`]);
   };
   const values = columns.map((it) => `(+stored.${quoted(it)})`).join(", ");
@@ -190,7 +190,7 @@ function changesCard({ name, remark, is_keyless, columns, rows, has_more }, only
     return number > 0 && badge(CHANGES[change][0], `${count(number)} ${CHANGES[change][1]}`);
   });
   const line = ({ change, key, cells }) =>
-    h(`tr.${change}`, null, slim(changeBadge(change)), is_keyless && cell(["number", key[0]]), cells.map((it) => comparedCell(it, change)), slim(followLink(name, key)));
+    h(`tr.${change}`, null, slim(changeBadge(change)), is_keyless && cell(["number", key[0]]), cells.map((it) => comparedCell(it, change)), slim(key !== null && followLink(name, key)));
   const rest = only ? ["More rows differ. ", h("code", null, "pagefold diff"), " gives them all."] : ["More rows differ. ", link({ table: name }, "Show more of this table")];
   return card(
     row(h("h2", null, name), tally, has_more && quiet("and more"), remark && quiet(remark)),

@@ -96,9 +96,21 @@ const isNumber = (text) => /^-?\d+(\.\d+)?(e[-+]?\d+)?$/.test(text);
 function arrange(rows, named, { sort, find }) {
   const kept = rows.filter((row) => [...row.cells].some((cell) => (wholeText(cell) ?? cell.textContent)?.toUpperCase().includes(find.toUpperCase())));
   return kept.sort((...pair) => {
-    const [a, b] = pair.map((row) => valueOf(row.cells[named[Math.abs(sort) - 1]]));
-    return Math.sign(sort) * ((isNumber(a) && isNumber(b) && Number(a) - Number(b)) || collator.compare(a, b));
+    const [a, b] = pair.map((row) => place(row.cells[named[Math.abs(sort) - 1]]));
+    const byNumber = Number(a.number > b.number) - Number(a.number < b.number);
+    return Math.sign(sort) * (a.side - b.side || byNumber || collator.compare(a.text, b.text));
   });
+}
+
+/**
+ * Where a cell is sorted to. Numbers stay together and keep every digit, and any other text is on one side of them.
+ * @param {HTMLTableCellElement | undefined} cell
+ */
+function place(cell) {
+  const text = valueOf(cell);
+  if (/^-?\d{1,19}$/.test(text)) return { side: 0, number: BigInt(text), text };
+  if (isNumber(text) || contentOf(cell)?.[0] === "number") return { side: 0, number: Number(text.replace("inf", "Infinity")), text };
+  return { side: collator.compare(text, "0") < 0 ? -1 : 1, number: 0, text };
 }
 
 /**

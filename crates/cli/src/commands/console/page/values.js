@@ -65,14 +65,14 @@ export function changedCell(before, after) {
 }
 
 /**
- * Text is always in quotes, and gets an apostrophe in front if a spreadsheet would run it as a formula.
+ * Text, and nothing else, is in quotes. It gets an apostrophe in front if a spreadsheet would run it as a formula.
  * @param {Content[][]} lines
  */
 export function csv(lines) {
   /** @param {Content} content */
   const field = ([kind, text, whole = text]) => {
     if (whole === null) throw new Error("some values are too long to save here; use the command line");
-    return kind === "null" ? "" : kind === "number" ? whole : `"${whole.replace(/^(\s*[=+\-@]|[\t\r'])/, "'$&").replaceAll('"', '""')}"`;
+    return kind === "null" ? "" : kind !== "text" ? whole : `"${whole.replace(/^(\s*[=+\-@]|[\t\r'])/, "'$&").replaceAll('"', '""')}"`;
   };
   return lines.map((line) => `${line.map(field).join(",")}\r\n`).join("");
 }
