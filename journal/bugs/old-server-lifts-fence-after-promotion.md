@@ -14,5 +14,6 @@ and then goes on as a repeated one.
 The command and a server of 5645dc8 together can still lift a fence, as they always could. The next `promote` says so once: the run after it finds a fence, and nothing that tells it from the first.
 
 **Test.** `regions/old_server_lifts_fence_after_promotion` and `regions/repeated_promotion_hides_lifted_fence`. The overtaken run has none of its own.
+`an_old_source_is_followed_resumed_and_fenced` failed with the fix, since it lifted a fence by that word, against the manual. It now expects the refusal, goes on by `--forget-follower`, and has the word end a doubt.
 
 **Cost.** While a source has servers of 5645dc8, this release lifts a fence only with `--forget-follower`, as the manual said already.

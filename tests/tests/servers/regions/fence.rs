@@ -202,14 +202,23 @@ fn an_old_extension_is_not_told_to_try_a_follower_again(old: Release) {
 }
 
 fn an_old_source_is_followed_resumed_and_fenced(old: Release) {
-    let (source, follower) = (Pagefold::serve_release(&old, &[]), Pagefold::serve());
+    let (mut source, follower) = (Pagefold::serve_release(&old, &[]), Pagefold::serve());
     Following::start(&source.url, &follower.url).catch_up();
     fence(&source, &follower);
-    run(&source.url, "promote --follower-was-not-promoted");
+    // It keeps no seal, so this may be the fence of a promotion that is complete.
+    assert_fails(&source.url, "promote --follower-was-not-promoted", "--forget-follower");
+    assert_fails(&source.url, "create shop", "fenced");
+    run(&source.url, "promote --forget-follower");
     source.open("shop").run("CREATE TABLE t AS SELECT 1 AS a");
+    Following::start_as(follower.client(binary()).args(["follow", "--rejoin"]), &source.url).catch_up();
+    source.kill();
+    source.start();
+    assert_fails(&source.url, "create late", "was not promoted");
+    run(&source.url, "promote --follower-was-not-promoted");
+    afresh(&source.url).run("INSERT INTO t VALUES (2)");
     assert!(run(&follower.url, "promote").contains("is fenced"));
     assert_read_only(&source.open("shop"), "DELETE FROM t");
-    assert_eq!(sum(&follower, "shop"), 1);
+    assert_eq!(sum(&follower, "shop"), 3);
 }
 
 #[test]
