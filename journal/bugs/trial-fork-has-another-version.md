@@ -5,7 +5,9 @@
 **Cause.** [Since fb5c2204](tokenless-fork-keeps-deleted-rows.md), `fork` cleared deleted rows with no token too. The rows were right, but a program that follows the manual of 5645dc8
 expects the source's version and digest. In a cluster with no tokens, nobody gains by that change until tokens are turned on.
 
-**Fix.** That commit is undone in part. With no token, a fork that is named after its parent is exact again. The check names its forks so, which is what suggested the rule.
+**Fix.** That commit is undone in part. With no token, a fork in its parent's folder is exact again. A tenant's scope is mostly a folder.
+
+Our first rule was narrower, and was taken from the names that the check uses: a fork whose name begins with its parent's. The check still failed in six rounds of eight, for the forks of forks.
 
 | turned down | why |
 | --- | --- |
@@ -15,4 +17,4 @@ expects the source's version and digest. In a cluster with no tokens, nobody gai
 
 **Test.** `tenants/trial_fork_has_another_version`.
 
-**Cost.** The hole is open again for such a fork, if it is later given to another tenant: `tenants/namesake_fork_keeps_deleted_rows`.
+**Cost.** The hole is open again for such a fork, if it is later given to another tenant: `tenants/neighbouring_fork_keeps_deleted_rows`.

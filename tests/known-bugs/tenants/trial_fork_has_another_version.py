@@ -7,6 +7,6 @@ from lib import CONTROL, elsewhere, must, serve, verdict, write
 
 url, insert = serve("server").url, f"INSERT INTO t VALUES ('{'text ' * 20}'), ('kept')"
 write(url, "shop", "PRAGMA secure_delete = OFF", "CREATE TABLE t(v)", insert, f"DELETE FROM t WHERE rowid = {int(not CONTROL)}")
-must(url, "fork", "shop", "shop-trial")
-ours, theirs = (elsewhere(url, name, "SELECT * FROM t", "PRAGMA pagefold_version") for name in ("shop", "shop-trial"))
+must(url, "fork", "shop", "trial")
+ours, theirs = (elsewhere(url, name, "SELECT * FROM t", "PRAGMA pagefold_version") for name in ("shop", "trial"))
 verdict(ours != theirs, f"the source is at {ours}, and its fork at {theirs}")

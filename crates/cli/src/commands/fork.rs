@@ -20,8 +20,8 @@ use crate::source::Scratch;
 /// versions from before the fork only if its scope covers the database that made them.
 ///
 /// The fork may be another tenant's, now or later. So the version is first read whole. If deleted rows have left
-/// anything in it, the fork begins with one more version, which clears that. With no token, a fork that is named after
-/// its parent, as shop-trial is after shop, counts as the same tenant's.
+/// anything in it, the fork begins with one more version, which clears that. With no token, a fork in its parent's
+/// folder, as acme/trial is in that of acme/shop, counts as the same tenant's.
 #[derive(clap::Args)]
 pub struct Args {
     /// The database to start from
@@ -40,7 +40,7 @@ pub fn run(Args { name, new, when, same_tenant }: Args) -> anyhow::Result<()> {
     let has_token = settings.token.is_some() || settings.token_file.is_some();
     // A client that has opened the parent before would ask twice if it is refused, and so be logged twice.
     let admin = Admin::new(Client::new(settings)?);
-    if same_tenant || !has_token && is_named_after(&new, &name) {
+    if same_tenant || !has_token && folder(&new) == folder(&name) {
         admin.fork_for_same_tenant(name.as_str(), new.as_str(), when.at())?;
     } else {
         fork_without_remains(&admin, &name, &new, when.at())?;
@@ -48,9 +48,8 @@ pub fn run(Args { name, new, when, same_tenant }: Args) -> anyhow::Result<()> {
     output::print(format!("Forked {name} as {new}."))
 }
 
-fn is_named_after(fork: &Name, parent: &Name) -> bool {
-    let rest = fork.as_str().strip_prefix(parent.as_str());
-    rest.is_some_and(|rest| rest.starts_with(|it: char| !it.is_alphanumeric()))
+fn folder(name: &Name) -> Option<&str> {
+    name.as_str().rsplit_once('/').map(|(folder, _)| folder)
 }
 
 /// The clearing is done in a fork in between. So the new name never has a version with remains as its first in sight.

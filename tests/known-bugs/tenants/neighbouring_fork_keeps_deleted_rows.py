@@ -1,4 +1,4 @@
-"""A fork is named after its parent before the cluster asks for tokens. A tenant who is later given it reads deleted rows.
+"""A fork is made in its parent's folder before the cluster asks for tokens. A tenant who later gets it reads deleted rows.
 Promise: security.md ("A fork gives away nothing that was deleted before it"). Cause: `fork` takes it for the same tenant's.
 Control: tokens are in use from the start.
 """
