@@ -10,7 +10,7 @@ use pagefold_callbacks::{Event, Failure, HostView, Recovery, StatementView};
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::host::{Host, Statement};
+use crate::host::{Host, Schema, Statement};
 use crate::journal::Journal;
 use crate::running::LastStarted;
 use crate::tracker::IdleFile;
@@ -335,29 +335,30 @@ fn lower_exclusive_lock(cell: &Mutex<Database>, host: &Host, ended: Statement<'_
 fn look_at_journals(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) {
     let is_idle = DEPTH.get() == 1 && host.autocommit() && host.running().next().is_none();
     let is_attach = || ended.has_verb(&["attach"]);
-    let has_main_file = || host.schemas().next().is_some_and(|main| main.is_shared_file());
-    if is_idle && (is_attach() || ended.is_pragma("journal_mode")) && has_main_file() {
+    if is_idle && (is_attach() || ended.is_pragma("journal_mode")) && host.has_main_file() {
         let have_journals = host.earlier_files().all(|file| file.is_off_after("") == Some(false));
         cell.try_lock().iter_mut().for_each(|database| database.earlier_files_have_journals = have_journals);
     }
 }
 
 /// Undoes `synchronous=OFF` and `journal_mode=MEMORY` beside a local file. They gain nothing here, and would keep SQLite from
-/// making the super-journal by which that file follows the cluster after a crash. Neither can be changed inside a transaction.
+/// making the super-journal by which that file follows the cluster after a crash. SQLite or an authorizer may refuse that.
 fn ask_for_super_journal(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) -> Option<()> {
-    let is_due = host.autocommit() && cell.try_lock().ok()?.forgoes_super_journal
+    let is_suspected = cell.try_lock().ok()?.may_forgo_super_journal;
+    let is_due = is_suspected && host.autocommit()
         || ended.has_verb(&["attach"])
         || ["synchronous", "journal_mode"].iter().any(|it| ended.is_pragma(it));
-    let own = (is_due && is_applications_statement()).then(|| host.schema())??;
-    let is_wanted = own.is_writable_file()
-        && host.schemas().next().is_some_and(|main| main.is_shared_file())
-        && host.others().any(|it| it.is_local_file() && it.is_writable_file());
-    let is_unsynced = || host.pragma_number("synchronous") == Some(0);
-    let is_in_memory_after = |change| own.has_journal_mode_after(change, c"memory") == Some(true);
-    let forgoes = is_wanted
-        && (is_unsynced() && (!host.autocommit() || host.set_pragma("synchronous = NORMAL") != ffi::OK)
-            || is_in_memory_after("") && (!host.autocommit() || is_in_memory_after(" = DELETE")));
-    cell.try_lock().ok()?.forgoes_super_journal = forgoes;
+    let is_wanted =
+        || host.others().any(|it| it.is_local_file() && it.is_writable_file()) && host.has_main_file();
+    let own = (is_due && is_applications_statement() && is_wanted())
+        .then(|| host.schema().filter(Schema::is_writable_file))??;
+    let is_unsynced = host.pragma_number("synchronous").map(|level| {
+        level == 0 && (!host.autocommit() || host.set_pragma("synchronous = NORMAL") != ffi::OK)
+    });
+    let is_in_memory_after = |change| own.has_journal_mode_after(change, c"memory");
+    let is_in_memory = is_in_memory_after("").map(|it| it && is_in_memory_after(" = DELETE") != Some(false));
+    cell.try_lock().ok()?.may_forgo_super_journal =
+        is_unsynced.unwrap_or(is_suspected) || is_in_memory.unwrap_or(is_suspected);
     Some(())
 }
 

@@ -331,6 +331,11 @@ impl Host {
         self.schemas().next().is_some_and(|main| !main.is_pagefold())
     }
 
+    /// Whether the main database is a file, be it Pagefold's. SQLite makes no super-journal otherwise.
+    pub fn has_main_file(&self) -> bool {
+        self.schemas().next().is_some_and(|main| main.is_shared_file())
+    }
+
     /// The local files that commit before this one. In WAL mode, or with no journal, nothing can undo that.
     pub fn earlier_files(&self) -> impl Iterator<Item = Schema<'_>> {
         self.schemas().take_while(|schema| !schema.is_this_file()).filter(Schema::is_local_file)

@@ -17,10 +17,11 @@ PROGRAM = """
     db = sqlite3.connect(paths.pop(main), uri=True, isolation_level=None)
     (other, path), = paths.items()
     attach, setting = "ATTACH '%s' AS %s" % (path, other), 'PRAGMA %s.%s' % ('main' if main == 'shared' else other, setting)
-    steps = dict(before=[setting, attach, 'BEGIN'], after=[attach, setting, 'BEGIN'], inside=[setting, 'BEGIN', attach])[when]
+    steps = dict(before=[setting, attach, 'BEGIN'], after=[attach, setting, 'BEGIN'], inside=[setting, 'BEGIN', attach])
+    steps['late'] = [setting, 'BEGIN', 'PRAGMA user_version = 1', attach]
     writes = 'INSERT INTO orders VALUES (1); INSERT INTO outbox VALUES (1);'
-    db.executescript(';'.join([*steps, writes]))
-    if when == 'inside':
+    db.executescript(';'.join([*steps[when], writes]))
+    if when == 'late' or when == 'inside' and 'synchronous' in setting:
         try: db.execute('COMMIT')
         except sqlite3.OperationalError: db.executescript('ROLLBACK;' * db.in_transaction + 'BEGIN;' + writes)
     print(db.in_transaction), input(), db.execute('COMMIT')
@@ -28,7 +29,8 @@ PROGRAM = """
 LOOK = "print(sqlite3.connect(sys.argv[1], isolation_level=None).execute(sys.argv[2]).fetchall())"
 server, halves = serve(), []
 os.chdir(TMP)
-orders = [("shared", "before"), ("shared", "after"), ("own", "after")] + [("shared", "inside")] * (not CONTROL)
+orders = [("shared", "before"), ("shared", "after"), ("own", "after")]
+orders += [("shared", "inside"), ("shared", "late")] * (not CONTROL)
 settings = ["cache_size = 100"] if CONTROL else ["synchronous = OFF", "journal_mode = MEMORY"]
 for index, ((main, when), setting) in enumerate(itertools.product(orders, settings)):
     name = f"case{index}"

@@ -17,7 +17,7 @@ const HALF_SAVED: &str =
     "the commit has failed, but a local file in WAL mode or with no journal has saved its part";
 
 const NO_SUPER_JOURNAL: &str = "with synchronous=OFF or journal_mode=MEMORY a crash could save this database without the local \
-    file; nothing was saved, so attach that file before the transaction begins";
+    file; nothing was saved, so do without that setting, or attach the file before the transaction begins";
 
 const NOT_KEPT_OPEN: &str = "the transaction has been rolled back, since it could not be kept open safely";
 
@@ -112,11 +112,11 @@ impl Database {
             return Ok(());
         }
         let can_follow = |it: Schema<'_>| it.is_local_file() && it.is_writing() && it.can_be_undone();
-        if self.forgoes_super_journal
+        if self.may_forgo_super_journal
             && waits.is_none()
-            && self
-                .host
-                .is_some_and(|host| host.others().any(can_follow) && host.others().all(|it| !is_saved(it)))
+            && self.host.is_some_and(|host| {
+                host.has_main_file() && host.others().any(can_follow) && host.others().all(|it| !is_saved(it))
+            })
         {
             return Err(self.note_unsaved(Failure::new(ffi::ERROR, NO_SUPER_JOURNAL)));
         }

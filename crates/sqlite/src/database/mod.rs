@@ -64,8 +64,8 @@ pub struct Database {
     may_have_asked_version: bool,
     /// Whether the application has ever run it, and so would take a change of ours for a commit.
     is_version_watched: bool,
-    /// Whether a local file has been attached, and a setting of this one that keeps SQLite from making a super-journal is still on.
-    pub forgoes_super_journal: bool,
+    /// Whether this file may have a setting that keeps SQLite from making a super-journal.
+    pub may_forgo_super_journal: bool,
     /// Whether the tripwire has found a step unheard, and could not mend that.
     has_missed_step: bool,
     /// Whether the last failure came as SQLite loaded the schema or the statistics, where it may ignore one.
@@ -157,7 +157,7 @@ impl Database {
             may_keep_by_version: false,
             may_have_asked_version: false,
             is_version_watched: false,
-            forgoes_super_journal: false,
+            may_forgo_super_journal: false,
             has_missed_step: false,
             may_be_untold: false,
             hearing: Hearing::default(),
