@@ -60,6 +60,16 @@ const bases = new WeakMap();
  */
 const commits = new WeakMap();
 /**
+ * How often each has begun to roll back.
+ * @type {WeakMap<Runner, number>}
+ */
+const rollbacks = new WeakMap();
+/**
+ * The runners of which a query has had to wait for its turn, and so may be behind where it would be on a local file.
+ * @type {WeakSet<object>}
+ */
+const delayed = new WeakSet();
+/**
  * The requests under `retry` of which a transaction has had to wait for another.
  * @type {WeakSet<object>}
  */
@@ -137,6 +147,7 @@ const STEPS = {
     const begun = levelsOf(runner);
     if (starters.has(runner) && begun.length > 0 && !begun.includes(runner)) return undefined;
     unended.delete(db);
+    rollbacks.set(runner, (rollbacks.get(runner) ?? 0) + 1);
     // TypeORM would undo the innermost level in place of this one, and tell nobody.
     const inner = begun.slice(begun.lastIndexOf(runner) + 1 || begun.length);
     inner.forEach((it) => undone.set(it, (undone.get(it) ?? 0) + 1));
@@ -169,6 +180,9 @@ function isClear(name, runner, owners) {
   return name === "rollbackTransaction" || innermost === runner || !begun.includes(runner);
 }
 
+/** @param {(value?: unknown) => void} then Is called once no promise is ready to run. */
+const afterReadyPromises = (then) => queueMicrotask(() => process.nextTick(then));
+
 /**
  * @param {object} db
  * @param {() => Promise<boolean>} step
@@ -182,7 +196,7 @@ function inTurn(db, step) {
   };
   const run = () => {
     // Only a subscriber makes a step outlast the promises that are ready to run, and that may be waiting for the next step.
-    queueMicrotask(() => process.nextTick(endTurn));
+    afterReadyPromises(endTurn);
     return step().finally(endTurn);
   };
   const before = lastSteps.get(db);
@@ -228,7 +242,10 @@ function wrap(name, step, around) {
     if (!lastSteps.has(db)) return step.apply(this, args);
     const owners = ownersOf(this);
     const run = () => around(this, () => step.apply(this, args));
-    if (name !== "startTransaction") return enclosing.run(owners, () => inLine(db, run, () => isClear(name, this, owners), run));
+    const end = () => enclosing.run(owners, () => inLine(db, run, () => isClear(name, this, owners), run));
+    // The other items of a `Promise.all` catch up first, or their next writes would be saved after the rollback.
+    if (name === "rollbackTransaction" && delayed.delete(this)) return new Promise(afterReadyPromises).then(end);
+    if (name !== "startTransaction") return end();
     // A start that comes before the same runner's last one has returned is no part of that.
     const ownLevels = () => openLevels(this).filter((it) => it === this).length;
     const most = starters.get(this) && !enclosing.getStore()?.includes(this) ? (bases.get(this) ?? 0) : Infinity;
@@ -260,9 +277,11 @@ async function queryInOwnLevel(runner, query, args) {
   const home = openLevels(runner).filter((it) => owners.includes(it)).at(-1);
   if (OF_A_STEP.test(sql) || !(home || isOverlapping())) return query.apply(runner, args);
   const isWrite = !NO_WRITE.test(sql);
-  const committed = home && commits.get(home);
+  const [committed, rolledBack] = home ? [commits.get(home), rollbacks.get(home)] : [];
   let hasWaited = false;
-  const isHomeless = () => hasWaited && home !== undefined && !openLevels(runner).includes(home) && commits.get(home) === committed;
+  const isOvertaken = () => hasWaited || (isWrite && home !== undefined && rollbacks.get(home) !== rolledBack);
+  const isHomeless = () => isOvertaken() && home !== undefined && !openLevels(runner).includes(home) && commits.get(home) === committed;
+  if (lastSteps.get(db)) for (const owner of owners) delayed.add(owner);
   const mayGo = () => !isWrite || isHomeless() || isClear("startTransaction", runner, owners);
   /** @type {unknown} */
   let result;

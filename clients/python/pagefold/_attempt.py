@@ -155,6 +155,11 @@ def current() -> Attempt | None:
     return next(reversed(_attempts()), None)
 
 
+def is_being_repeated(earlier: Attempt | None) -> bool:
+    """Whether the running code is in a later call of the same function."""
+    return earlier is not None and any(it is not earlier and it._whole is earlier._whole for it in _attempts())
+
+
 def _count_commits() -> None:
     """Keeps each attempt that may have saved something on another connection from being repeated."""
     if take_commits():

@@ -38,6 +38,8 @@ class _Transaction:
     was_open: bool = False
     #: The error that has rolled that back.
     ended_by: BaseException | None = None
+    #: The call of a function in which we began SQLite's.
+    begun_in: _attempt.Attempt | None = None
 
 
 _transactions: dict[sqlite3.Connection, _Transaction] = {}
@@ -55,6 +57,11 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
             if sql.startswith("ROLLBACK"):
                 return sql
             raise _attempt.ended_by(transaction.ended_by)
+        if not transaction.has_written and _attempt.is_being_repeated(transaction.begun_in):
+            # A second session has kept the snapshot of a lost call.
+            db.rollback()
+            _locking.forget(db)
+            transaction.begun_in = None
         transaction.was_open = db.in_transaction and (transaction.is_block or transaction.has_written)
         transaction.has_written = transaction.has_written or _locking.is_write(sql) or bool(_BEGINS_ON_A_FILE.match(sql))
         if transaction.is_early and _SETS_FOREIGN_KEYS.match(sql):
@@ -63,6 +70,7 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
         elif not (db.in_transaction or _STANDS_ALONE.match(sql)):
             with _locking.naming(transaction.name) if transaction.name else nullcontext():
                 _locking.begin(db, may_only_read=not (transaction.is_block or _locking.is_write(sql)))
+            transaction.begun_in = _attempt.current()
         transaction.is_early = transaction.is_early and not _BEGINS_ON_A_FILE.match(sql)
     sql = _attempt.prepare(db, sql)
     if transaction and transaction.name == "concurrent" and _locking.is_write(sql) and not _locking.has_lock(db):

@@ -66,16 +66,32 @@ class Connection(sqlite3.Connection):
     def commit(self) -> None:
         self.before_commit()
         super().commit()
+        self._is_exempt &= not self._is_always_open()
 
     def rollback(self) -> None:
-        self._ended_by = None
+        self._before_rollback()
         super().rollback()
+
+    def _is_always_open(self) -> bool:
+        """Whether the driver begins each transaction as it ends the last, as it can from Python 3.12."""
+        return getattr(self, "autocommit", None) is False
+
+    def _before_rollback(self) -> None:
+        self._ended_by = None
+        if self._is_always_open():
+            self._is_exempt = False
+            if not super().in_transaction:
+                # The driver's `ROLLBACK` would fail, and it would begin no other.
+                sqlite3.Cursor(self).execute("BEGIN")
 
     def __exit__(self, kind: Any, error: Any, traceback: Any, /) -> Literal[False]:
         if kind is None:
             self.before_commit()
-        self._ended_by = None
-        return super().__exit__(kind, error, traceback)
+        else:
+            self._before_rollback()
+        super().__exit__(kind, error, traceback)
+        self._is_exempt &= not self._is_always_open()
+        return False
 
 
 class Cursor(sqlite3.Cursor):

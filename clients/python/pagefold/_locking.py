@@ -85,6 +85,10 @@ def is_on() -> bool:
     return _is_on
 
 
+def is_reading() -> bool:
+    return _is_reading.get()
+
+
 def is_implied() -> bool:
     """Whether it is on only because the settings list a middleware that this process has not made."""
     return _is_implied
@@ -164,7 +168,9 @@ def prepare(db: sqlite3.Connection, sql: str, may_only_read: bool = False) -> st
         if writes or holder and holder.has_lock and not holder.has_started or sql.upper().startswith("BEGIN EXCLUSIVE"):
             make_way(db)
         if holder:
-            holder.has_started, holder.until = True, math.inf if writes else holder.until
+            # A savepoint reads nothing, so the lock is still to be asked for.
+            holder.has_started |= not sql.startswith("SAVEPOINT")
+            holder.until = math.inf if writes else holder.until
             holder.has_written |= writes
     return sql
 

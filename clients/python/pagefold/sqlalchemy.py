@@ -3,7 +3,7 @@
 import functools
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from typing import Any, TypeVar, overload
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 
@@ -50,7 +50,7 @@ def transaction(source: Any, work: Callable[[Any], _T], *, timeout: float = 30.0
                 attempt.has_lock = True
                 attempt.note_effect()
             else:
-                _begin(attempt, session.connection())
+                _begin(attempt, _writing_connection(session))
             return _call(attempt, work, session)
 
     return _attempt.transact(run, timeout, repeatable)
@@ -90,6 +90,20 @@ def _failing_if_closed(given: Session | Connection) -> Iterator[None]:
         vars(given).update(own)
     if was_closed:
         raise InvalidRequestError(f"the function has closed its {type(given).__name__}, so nothing is saved")
+
+
+def _writing_connection(session: Session) -> Connection:
+    """A routing session tells a flush by `_flushing`. It gives the rest to a replica, which may be unable to take the lock."""
+    bind, was_flushing, session._flushing = None, session._flushing, True
+    try:
+        # It may expect a flush's mapper.
+        with suppress(Exception):
+            bind = session.get_bind()
+    finally:
+        session._flushing = was_flushing
+    if isinstance(bind, Engine) and isinstance(bind.dialect, Dialect):
+        return session.connection(bind_arguments={"bind": bind})
+    return session.connection()
 
 
 def _begin(attempt: _attempt.Attempt, connection: Connection) -> None:

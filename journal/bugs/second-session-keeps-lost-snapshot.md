@@ -1,0 +1,12 @@
+# A second session kept the snapshot of a lost call
+
+**Found by** an independent test of the fixes to the packages.
+
+**How it showed.** A repeatable function read 100 through a `scoped_session` of its own, another process added 50, and the function saved 99.
+
+**Cause.** It [began again under the lock](function-reads-on-second-connection.md), but the first call had begun that session's transaction, which stayed open.
+
+**Fix.** The dialect ends a transaction that an earlier call of the same function began and that has only read, and begins another.
+One from before the function stays, since its owner may yet write what it has computed from those reads.
+
+**Test.** `repeats/second_session_keeps_lost_calls_snapshot`.
