@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Locator, Version};
-use pagefold_store::{CommitStore, Guard, Op, Write};
+use pagefold_store::{CommitStore, Guard, Op, PackStore, Write};
 
 use crate::cells::OtherCells;
 use crate::checkpoint::Checkpointer;
@@ -179,7 +179,17 @@ impl Archive {
     pub async fn release(&self, home: DatabaseId, stores: &[Arc<dyn CommitStore>]) -> Result<(), Error> {
         let (packs, keys) = (&*self.packs.store, Keys::of(home));
         let mut folder = Folder::list(packs, home).await?;
-        let stored = folder.read(packs).await?.checkpoints;
+        let mut stored = folder.read(packs).await?.checkpoints;
+        let mut place = packs;
+        if stored.is_empty()
+            && let Some((first, left)) = self.left_in_first_cell(home).await?
+        {
+            (place, folder) = (first, left);
+            stored = folder.read(first).await?.checkpoints;
+            packs.check_writable(0).await?;
+            // Everything else looks for the fence in the id's own cell.
+            Folder::fence(packs, home).await?;
+        }
         // Only an admin's word says that all of it has come back, and that must not end a hold.
         if self.unless_held(stored.iter().filter_map(Checkpoint::hold).max()).is_err() {
             return Ok(());
@@ -189,7 +199,7 @@ impl Archive {
             if !folder.is_fenced() {
                 return Ok(());
             }
-            folder.keep_last(packs, 0).await?;
+            folder.keep_last(place, 0).await?;
         }
         let mut holders = Vec::new();
         for store in stores {
@@ -216,6 +226,62 @@ impl Archive {
             None,
         )
         .await
+    }
+
+    /// The first cell, and its folder of an id that a recovery fenced there before the id's group had another cell.
+    async fn left_in_first_cell(&self, home: DatabaseId) -> Result<Option<(&dyn PackStore, Folder)>, Error> {
+        let packs = &*self.packs.store;
+        let own = packs.cell_of_group(self.options.locator.group_of(home));
+        let Some(first) = packs.cell(0).filter(|_| own != 0) else { return Ok(None) };
+        let folder = Folder::list(first, home).await?;
+        // A bare mount point has no fence.
+        packs.check_writable(0).await?;
+        Ok(folder.is_fenced().then_some((first, folder)))
+    }
+
+    /// Those of these packs and checkpoints that are still of use. If their own cell lacks them, it has lost them.
+    pub async fn needed_among(&self, names: &BTreeSet<String>) -> Result<BTreeSet<String>, Error> {
+        let mut homes = BTreeMap::<DatabaseId, Vec<&String>>::new();
+        for name in names {
+            if let Some(home) = name.rsplit('/').skip(1).find_map(|part| part.parse().ok()) {
+                homes.entry(home).or_default().push(name);
+            }
+        }
+        let mut needed = BTreeSet::new();
+        for (home, mut names) in homes {
+            match self.retain_needed(home, &mut names).await {
+                Ok(()) | Err(Error::Damaged(_)) => needed.extend(names.into_iter().cloned()),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(needed)
+    }
+
+    async fn retain_needed(&self, home: DatabaseId, names: &mut Vec<&String>) -> Result<(), Error> {
+        let stores = match &self.options.every_store {
+            Some(every_store) => every_store().await?,
+            None => vec![(self.placement)(home)],
+        };
+        let layer_of = |name: &str| {
+            let host = name.strip_prefix(GUESTS).and_then(|rest| rest.split('/').nth(1)?.parse().ok());
+            LayerId::of_pack(home, host.map(Locator::group_at), name).filter(|_| name.ends_with(".pack"))
+        };
+        let mut unused = uncounted(names.iter().filter_map(|name| layer_of(name)).collect());
+        let mut is_released = false;
+        for store in stores {
+            spare_referenced(&*store, home, &mut unused, None).await?;
+            is_released |= store.get(Keys::of(home).released()).await?.is_some();
+        }
+        let mut folder = self.own_folder(home).await?;
+        let stored = folder.read(&*self.packs.store).await?.checkpoints;
+        for layer in stored.iter().flat_map(Checkpoint::layer_ids) {
+            unused.remove(&layer);
+        }
+        names.retain(|name| match layer_of(name) {
+            Some(layer) => !unused.contains_key(&layer) || (folder.is_fenced() && !is_released),
+            None => !is_released && folder.is_behind(name),
+        });
+        Ok(())
     }
 
     /// Those in a database's own cell, and in these. One that it has left need not answer.

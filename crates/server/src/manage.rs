@@ -99,7 +99,7 @@ impl Node {
             }
             Cluster::Retire(step) => {
                 self.require_upgrade(pagefold_protocol::ProtocolVersion::V5, "cluster retire-cell").await?;
-                crate::retirement::take_step(self.archive.pack_store(), &self.groups, grant, step).await?;
+                crate::retirement::take_step(&self.archive, &self.groups, grant, step).await?;
                 admin::Answer::Described("has taken that step".into())
             }
             Cluster::Present => admin::Answer::Present(admin::Present {

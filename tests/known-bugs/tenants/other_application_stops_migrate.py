@@ -1,6 +1,6 @@
-"""`migrate` refuses a database for another application's step, if both folders begin with the same file. Cause: `read`
-(crates/cli/src/commands/migrate/relatives.rs) takes one shared step for kinship until the two records have parted, since a step
-of our own may have been deleted, and its number used again. Control: the first files differ.
+"""`migrate` refuses a database for another application's step, if both folders begin with the same file. Each later step of the
+other that sorts before our last can do so too. Cause: `read` (crates/cli/src/commands/migrate/relatives.rs) takes one shared
+step for kinship, though the two records then part. Control: the first files differ.
 """
 
 from lib import CONTROL, TMP, must, put, say, serve, verdict

@@ -360,23 +360,6 @@ fn one_tenants_step_is_skipped_by_the_others_only_if_the_folder_says_so() {
 }
 
 #[test]
-fn the_later_steps_of_an_application_that_has_gone_another_way_stop_nothing() {
-    let fleet = Fleet::serve().with_tenants(2);
-    fleet.write("10_cents.sql", CENTS);
-    fleet.run("migrate tenants/0 steps");
-    fleet.delete("10_cents.sql");
-    let theirs = ["10_posts.sql", "11_tags.sql"];
-    theirs.iter().for_each(|name| fleet.write(name, &format!("CREATE TABLE \"{name}\"(a)")));
-    fleet.write("10_cents.sql.skip", "");
-    fleet.run("migrate tenants/1 steps");
-    theirs.iter().chain(&["10_cents.sql.skip"]).for_each(|name| fleet.delete(name));
-    fleet.write("10_cents.sql", CENTS);
-    fleet.write("12_fee.sql", "UPDATE prices SET price = price + 1");
-    fleet.run("migrate tenants/0 steps");
-    assert_eq!(fleet.prices(), [701, 7]);
-}
-
-#[test]
 fn a_step_that_seems_to_undo_itself_runs_only_if_the_folder_says_so() {
     let fleet = Fleet::serve().with_tenants(1);
     fleet.write(

@@ -286,6 +286,12 @@ impl Folder {
         self.entries.last().map(|entry| entry.sequence)
     }
 
+    /// Whether an object is a later checkpoint than any that it has listed.
+    pub(crate) fn is_behind(&self, name: &str) -> bool {
+        let entry = name.rsplit('/').next().and_then(|file| Entry::parse(file, 0, None));
+        entry.map(|it| it.sequence) > self.newest_sequence()
+    }
+
     /// Reads the checkpoints, and lists them again if one has just been replaced.
     pub async fn read(&mut self, store: &dyn PackStore) -> Result<Found, Error> {
         for _ in 0..MOST_LISTINGS {

@@ -294,10 +294,7 @@ impl Node {
             ("contact", self.keep_contact().boxed()),
             ("suspensions", self.keep_to_suspensions().boxed()),
             ("space", self.keep_sampling_space().boxed()),
-            (
-                "late_copies",
-                keep_deleting_late_copies(archive.pack_store(), self.members.home.number).boxed(),
-            ),
+            ("late_copies", keep_deleting_late_copies(archive, self.members.home.number).boxed()),
             ("caches", self.keep_cache_noted().boxed()),
             ("disk_cache", archive.keep_disk_tidy().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),

@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use pagefold_store::{PackError, PackStore};
+use pagefold_history::Archive;
+use pagefold_store::PackError;
 use tokio::time::sleep;
 
 use super::{COPIED, check_mark, successor_in};
@@ -14,10 +15,10 @@ const LOOK_EVERY: Duration = Duration::from_secs(3600);
 const FIRST_RETRY: Duration = Duration::from_secs(5);
 
 /// Sees to the cell of the commit group `home`.
-pub async fn keep_deleting_late_copies(store: &dyn PackStore, home: u16) {
+pub async fn keep_deleting_late_copies(archive: &Archive, home: u16) {
     let mut retry = FIRST_RETRY;
     loop {
-        match delete_late_copies(store, store.cell_of_group(home)).await {
+        match delete_late_copies(archive, archive.pack_store().cell_of_group(home)).await {
             Ok(()) => {
                 retry = FIRST_RETRY;
                 sleep(LOOK_EVERY).await
@@ -32,7 +33,8 @@ pub async fn keep_deleting_late_copies(store: &dyn PackStore, home: u16) {
 }
 
 /// This needs no turn. What has been deleted for good is of no use to a later retirement either.
-async fn delete_late_copies(store: &dyn PackStore, own: usize) -> Result<(), PackError> {
+async fn delete_late_copies(archive: &Archive, own: usize) -> Result<(), PackError> {
+    let store = archive.pack_store();
     let Some(cell) = store.cell(own) else { return Ok(()) };
     for list in cell.list(COPIED).await?.into_iter().filter(|it| !it.is_unfinished()) {
         let successor = successor_in(store, &list.name).and_then(|it| Some((it, store.cell(it)?)));
@@ -51,16 +53,26 @@ async fn delete_late_copies(store: &dyn PackStore, own: usize) -> Result<(), Pac
             // In a bare mount point every original would be missing.
             check_mark(store, own).await?;
             let originals = BTreeSet::from_iter(cell.list(folder).await?.into_iter().map(|it| it.name));
-            for copy in copies.iter().filter(|it| !originals.contains(&it.name)) {
-                let is_gone = !has(cell, &copy.name).await?;
+            let copies = BTreeSet::from_iter(copies.into_iter().map(|it| it.name));
+            for copy in unneeded(archive, &copies - &originals).await? {
+                let is_gone = !has(cell, &copy).await?;
                 check_mark(store, own).await?;
                 if is_gone {
-                    successor.delete(&copy.name).await?;
+                    successor.delete(&copy).await?;
                 }
             }
         }
     }
     Ok(())
+}
+
+/// Of some copies without an original, those whose original was deleted, and not lost by its store.
+pub(super) async fn unneeded(
+    archive: &Archive,
+    copies: BTreeSet<String>,
+) -> Result<BTreeSet<String>, PackError> {
+    let needed = archive.needed_among(&copies).await.map_err(|it| PackError::Unavailable(it.to_string()))?;
+    Ok(&copies - &needed)
 }
 
 /// Packs and checkpoints, which are all that holds rows.

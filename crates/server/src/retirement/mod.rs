@@ -13,7 +13,7 @@ use std::sync::OnceLock;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::{Access, Grant};
-use pagefold_history::Folder;
+use pagefold_history::{Archive, Folder};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::storage::Retirement;
 use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED, note_successor};
@@ -21,6 +21,7 @@ use pagefold_store::space::LEFT_BY_COMMITS;
 use pagefold_store::{PackError, PackStore};
 
 pub use self::late_copies::keep_deleting_late_copies;
+use self::late_copies::unneeded;
 use self::turn::Turn;
 use crate::authorization::denied;
 use crate::groups::Groups;
@@ -31,7 +32,7 @@ const PARALLEL_COPIES: usize = 8;
 const COPIED: &str = "copied";
 
 pub async fn take_step(
-    store: &dyn PackStore,
+    archive: &Archive,
     groups: &Groups,
     grant: &Grant,
     step: Retirement,
@@ -40,15 +41,11 @@ pub async fn take_step(
         return Err(denied("retiring a cell needs an admin's token for all databases, *"));
     }
     let turn = Turn::new(groups.first());
-    turn.run(step, carry_out(store, groups, step, &turn).boxed()).await
+    turn.run(step, carry_out(archive, groups, step, &turn).boxed()).await
 }
 
-async fn carry_out(
-    store: &dyn PackStore,
-    groups: &Groups,
-    step: Retirement,
-    turn: &Turn,
-) -> Result<(), Refusal> {
+async fn carry_out(archive: &Archive, groups: &Groups, step: Retirement, turn: &Turn) -> Result<(), Refusal> {
+    let store = archive.pack_store();
     let store_of = |cell: u16| {
         let why = || format!("cell {cell} is not one of several; this cluster has {}", store.cell_count());
         store.cell(cell.into()).ok_or_else(|| Refusal::Invalid(why()))
@@ -75,7 +72,7 @@ async fn carry_out(
     match step {
         Retirement::Close { cell, into } => {
             check_other_retirements(store, cell.into(), into.into()).await?;
-            delete_copies(store, store_of(cell)?, is_of(cell), Some(into.into())).await.map_err(later)?;
+            delete_copies(archive, store_of(cell)?, is_of(cell), Some(into.into())).await.map_err(later)?;
             let group = store.group_in(into.into()).expect("every cell has a group");
             note_successor(store_of(cell)?, group).await.map_err(later)?;
             store_of(cell)?.put(CLOSED, group.to_string().into()).await.map_err(later)?;
@@ -92,7 +89,7 @@ async fn carry_out(
         }
         Retirement::Reopen(cell) => {
             reopen(store_of(cell)?, is_of(cell)).await.map_err(later)?;
-            delete_copies(store, store_of(cell)?, is_of(cell), None).await.map_err(|error| {
+            delete_copies(archive, store_of(cell)?, is_of(cell), None).await.map_err(|error| {
                 Refusal::Unavailable(format!(
                     "cell {cell} takes new data again, but its successor still has copies; run this again once that \
                      answers: {error}"
@@ -157,20 +154,24 @@ async fn reopen(cell: &dyn PackStore, is_its_own: impl Fn(&str) -> bool) -> Resu
 /// Deletes the copies that a cell's cancelled retirements have left, in any successor or `only` in one that is to be used
 /// again. Only then does their list go, since a copy can arrive at any time.
 async fn delete_copies(
-    store: &dyn PackStore,
+    archive: &Archive,
     cell: &dyn PackStore,
     is_its_own: impl Fn(&str) -> bool,
     only: Option<usize>,
 ) -> Result<(), PackError> {
+    let store = archive.pack_store();
     for list in cell.list(COPIED).await? {
         let number = successor_in(store, &list.name).filter(|it| only.is_none_or(|only| only == *it));
         let Some((number, successor)) = number.and_then(|it| Some((it, store.cell(it)?))) else { continue };
         check_mark(store, number).await?;
         // The two may be one bucket under two names.
         if !list.is_unfinished() && !has(successor, &list.name).await? {
-            let mut originals = names_in(cell, &is_its_own).await?;
-            originals.extend(String::from_utf8_lossy(&cell.get(&list.name).await?).lines().map(String::from));
-            delete_all(successor, &names_in(successor, &is_its_own).await? & &originals).await?;
+            let originals = names_in(cell, &is_its_own).await?;
+            let listed =
+                String::from_utf8_lossy(&cell.get(&list.name).await?).lines().map(String::from).collect();
+            let copies = names_in(successor, &is_its_own).await?;
+            let lone = unneeded(archive, &(&copies & &listed) - &originals).await?;
+            delete_all(successor, &(&copies & &originals) | &lone).await?;
         }
         check_mark(store, number).await?;
         if only.is_some() || list.is_unfinished() {

@@ -1,6 +1,5 @@
 //! The databases outside the pattern whose records say what a folder no longer does.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
@@ -36,7 +35,6 @@ pub fn read(admin: &Admin, own: &[(&Name, &Ledger)], steps: &[Step]) -> anyhow::
     let (answers, mut relatives, mut unread) = (ask(beside), Vec::new(), Vec::new());
     loop {
         match answers.recv_timeout(LONGEST_SILENCE) {
-            Ok((_, Ok(ledger))) if behind.iter().all(|(_, own)| has_parted(&ledger, own, steps)) => {}
             Ok((name, Ok(ledger))) if ledger.0.iter().any(|step| known.contains(&step)) => {
                 is_doubtful &= !ledger.has(last);
                 relatives.push((name, ledger));
@@ -56,21 +54,6 @@ pub fn read(admin: &Admin, own: &[(&Name, &Ledger)], steps: &[Step]) -> anyhow::
     }
     relatives.sort_by(|a, b| a.0.cmp(&b.0));
     Ok(relatives)
-}
-
-/// Whether a record has another step in the place of one that both `own` and the folder have. Its later ones are then from
-/// another folder, since this one would have been refused for it.
-fn has_parted(other: &Ledger, own: &Ledger, steps: &[Step]) -> bool {
-    let is_only_ours = |step: &&Step| {
-        own.has(step) && !other.0.iter().any(|(name, hash)| *name == step.name || *hash == step.hash)
-    };
-    let Some(ours) = steps.iter().find(|it| !other.has(it)).filter(is_only_ours) else { return false };
-    let rank = Rank::of(&ours.name);
-    other.deleted(steps).any(|theirs| {
-        !own.0.contains_key(theirs)
-            && rank.is_numbered()
-            && Rank::of(theirs).compare(&rank) == Some(Ordering::Equal)
-    })
 }
 
 /// A name up to its last slash.

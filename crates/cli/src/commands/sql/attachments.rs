@@ -28,8 +28,8 @@ pub struct Attachments {
     may_have_used_one: bool,
     /// SQLite lets go of no file that it has used inside a transaction, so these stay attached until its end.
     detached: Vec<String>,
-    /// What a pragma finds before it gets to those. `None` while we ask.
-    own_names: Option<Vec<String>>,
+    /// What a pragma finds before it gets to those, each as a type and a name. `None` while we ask.
+    own_names: Option<Vec<Vec<String>>>,
 }
 
 impl Attachments {
@@ -87,8 +87,11 @@ impl Attachments {
     fn may_find_detached(&self, pragma: &str, argument: Option<&str>) -> bool {
         let (pragma, Some(own)) = (pragma.to_ascii_lowercase(), &self.own_names) else { return false };
         let searches = ["table_", "index_", "foreign_key_"].iter().any(|it| pragma.starts_with(it));
+        let types: &[_] =
+            if ["index_info", "index_xinfo"].contains(&&*pragma) { &["index"] } else { &["table", "view"] };
+        let is_own = |name| own.iter().any(|it| types.contains(&&*it[0]) && it[1].eq_ignore_ascii_case(name));
         ["table_list", "database_list"].contains(&&*pragma)
-            || (searches && argument.is_some_and(|name| !own.iter().any(|it| it.eq_ignore_ascii_case(name))))
+            || (searches && argument.is_some_and(|name| !is_own(name)))
     }
 }
 
@@ -127,9 +130,11 @@ pub fn ensure_unused(
 /// Must follow each statement, since the next may be a pragma, which is carried out as it is prepared.
 pub fn note_own_names(attachments: &RefCell<Attachments>, db: &Connection) -> anyhow::Result<()> {
     if !attachments.borrow().detached.is_empty() {
-        let names =
-            rows(db, "SELECT name FROM main.sqlite_schema UNION ALL SELECT name FROM temp.sqlite_schema")?;
-        attachments.borrow_mut().own_names = Some(names.concat());
+        let names = rows(
+            db,
+            "SELECT type, name FROM main.sqlite_schema UNION ALL SELECT type, name FROM temp.sqlite_schema",
+        )?;
+        attachments.borrow_mut().own_names = Some(names);
     }
     Ok(())
 }
