@@ -19,3 +19,6 @@ So another server takes its databases over, and with a lone server they wait. A 
 **Tests.** `operator/server_without_keyring_takes_revoked_token` and `a_server_that_cannot_read_its_keyring_takes_no_token_until_it_can`, which both failed before, and `a_keyring_that_is_missing_for_a_moment_costs_no_connection`.
 
 **Cost.** A slip in the keyring that is copied to every machine stops the cluster until it is mended. A revoked token has up to 11 s more on such a server.
+
+**Seen afterwards,** by an independent test. A certificate that stayed missing was logged as if no token were taken, so the line now says that this holds for the keyring alone.
+A database that is pinned to such a server is handed back to it every 8 s. None of 16 long transactions failed for that, and it is not mended.

@@ -158,7 +158,7 @@ fn follow<T: Send + Sync + 'static, const N: usize>(
                 }
                 (Err(error), LOOKS_OF_GRACE) => {
                     sender.send_modify(void);
-                    tracing::error!(files = names, %error, "still unusable; without its keyring a server takes no token");
+                    tracing::error!(files = names, %error, "still unusable; if it is the keyring, no token is taken");
                 }
                 (Err(_), _) => {}
             }
