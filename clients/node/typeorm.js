@@ -65,10 +65,14 @@ const commits = new WeakMap();
  */
 const rollbacks = new WeakMap();
 /**
- * The runners of which a query has had to wait for its turn, and so may be behind where it would be on a local file.
- * @type {WeakSet<object>}
+ * The runners that are rolling their last level back, or have just done so, until no promise is ready to run.
+ * @type {WeakMap<Runner, "under way" | "done" | "released">}
  */
-const delayed = new WeakSet();
+const endings = new WeakMap();
+/** Marks the code that a rollback runs, which is its subscribers. */
+const IN_ROLLBACK = {};
+// `transaction(fn)` releases its runner within so many turns of the promise queue after its rollback.
+const TURNS_TO_RELEASE = 8;
 /**
  * The requests under `retry` of which a transaction has had to wait for another.
  * @type {WeakSet<object>}
@@ -114,6 +118,7 @@ const STEPS = {
   async startTransaction(runner, step) {
     endLost(runner);
     losers.delete(runner);
+    if (endings.get(runner) !== "released") endings.delete(runner);
     if (undone.get(runner)) throw busy(UNDONE);
     levelsOf(runner)[runner.transactionDepth] = runner;
     starting.set(runner.driver.databaseConnection, runner);
@@ -148,6 +153,7 @@ const STEPS = {
     if (starters.has(runner) && begun.length > 0 && !begun.includes(runner)) return undefined;
     unended.delete(db);
     rollbacks.set(runner, (rollbacks.get(runner) ?? 0) + 1);
+    if (begun.filter((it) => it === runner).length === 1 && !endings.has(runner)) endings.set(runner, "under way");
     // TypeORM would undo the innermost level in place of this one, and tell nobody.
     const inner = begun.slice(begun.lastIndexOf(runner) + 1 || begun.length);
     inner.forEach((it) => undone.set(it, (undone.get(it) ?? 0) + 1));
@@ -242,10 +248,15 @@ function wrap(name, step, around) {
     if (!lastSteps.has(db)) return step.apply(this, args);
     const owners = ownersOf(this);
     const run = () => around(this, () => step.apply(this, args));
-    const end = () => enclosing.run(owners, () => inLine(db, run, () => isClear(name, this, owners), run));
-    // The other items of a `Promise.all` catch up first, or their next writes would be saved after the rollback.
-    if (name === "rollbackTransaction" && delayed.delete(this)) return new Promise(afterReadyPromises).then(end);
-    if (name !== "startTransaction") return end();
+    const end = () => inLine(db, run, () => isClear(name, this, owners), run);
+    if (name === "commitTransaction") return enclosing.run(owners, end);
+    if (name === "rollbackTransaction") {
+      return enclosing.run([...owners, IN_ROLLBACK], end).finally(() => {
+        if (endings.get(this) !== "under way") return;
+        endings.set(this, "done");
+        afterReadyPromises(() => endings.get(this) !== "under way" && endings.delete(this));
+      });
+    }
     // A start that comes before the same runner's last one has returned is no part of that.
     const ownLevels = () => openLevels(this).filter((it) => it === this).length;
     const most = starters.get(this) && !enclosing.getStore()?.includes(this) ? (bases.get(this) ?? 0) : Infinity;
@@ -273,6 +284,11 @@ const isOverlapping = () => overlapping.has(currentRequest() ?? {});
  * @param {unknown[]} args
  */
 async function queryInOwnLevel(runner, query, args) {
+  // The other items of a `Promise.all` go on after one has failed. Their writes would be saved without the rest.
+  if (endings.has(runner) && !NO_WRITE.test(String(args[0])) && !enclosing.getStore()?.includes(IN_ROLLBACK)) {
+    for (let turn = 0; turn < TURNS_TO_RELEASE && endings.get(runner) === "done"; turn++) await null;
+    if ((endings.get(runner) ?? "done") !== "done") throw busy("the transaction has been rolled back, and this write is not saved");
+  }
   const [db, sql, owners] = [runner.driver.databaseConnection, String(args[0]), ownersOf(runner)];
   const home = openLevels(runner).filter((it) => owners.includes(it)).at(-1);
   if (OF_A_STEP.test(sql) || !(home || isOverlapping())) return query.apply(runner, args);
@@ -281,7 +297,6 @@ async function queryInOwnLevel(runner, query, args) {
   let hasWaited = false;
   const isOvertaken = () => hasWaited || (isWrite && home !== undefined && rollbacks.get(home) !== rolledBack);
   const isHomeless = () => isOvertaken() && home !== undefined && !openLevels(runner).includes(home) && commits.get(home) === committed;
-  if (lastSteps.get(db)) for (const owner of owners) delayed.add(owner);
   const mayGo = () => !isWrite || isHomeless() || isClear("startTransaction", runner, owners);
   /** @type {unknown} */
   let result;
@@ -347,6 +362,7 @@ function tellCallersApart(drivers) {
         if (name === "query" && undone.get(proxy)) return () => Promise.reject(busy(UNDONE));
         const value = (name === "manager" && manager) || Reflect.get(runner, name);
         if (name === "query") return (/** @type {unknown[]} */ ...args) => queryInOwnLevel(proxy, value, args);
+        if (name === "release" && endings.get(proxy) === "done") endings.set(proxy, "released");
         // `save` then begins a transaction of its own.
         if (name === "isTransactionActive" && isOverlapping()) return value && ownersOf(proxy).some((it) => openLevels(runner).includes(it));
         if (name !== "broadcaster" && name !== "manager") return value;

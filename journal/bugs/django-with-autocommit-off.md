@@ -9,3 +9,5 @@
 | `djangos_host_drops_token_file` | With `HOST`, only `PAGEFOLD_TOKEN` was passed on. | Each new connection reads the file, unless the extension follows it by itself. |
 
 **Cost.** In such a process, a connection with autocommit off that only reads keeps its snapshot until it commits, and the lock for 5 s. Without the lock it still behaves as on a local file.
+
+**Still open.** An independent test found that a first write's `BEGIN` is the driver's, so the package does not know of its lock, and a query on a second alias waits for it: `repeats/django_manual_write_blocks_own_replica`. No fix was tried.

@@ -6,8 +6,9 @@
 
 **Cause.** [An earlier fix](typeorm-write-lands-in-anothers-level.md) had a transaction's queries take turns. The items no longer went in step, so the `ROLLBACK` got ahead of their next writes.
 
-**Fix.** If a query has had to wait for its turn, the rollback first lets all ready promises run. The items are then at least as far as on a local file. A write that is still queued behind its rollback fails.
+**Failed attempt.** The rollback first let all ready promises run. A second independent test showed that any job beside it then joined the doomed transaction: 20 saves confirmed, none there. It also missed a lone item.
 
-To refuse every write of a runner that has rolled back was turned down: programs and subscribers log a failure that way. So an item that awaits a timer and writes after the rollback is saved, as on a local file.
+**Fix.** The rollback is not put off. Its runner's writes are refused while it is under way, and from the runner's release until no promise is ready. Subscribers, and a program that has awaited its own rollback, may still log the failure.
+An item that awaits a timer and writes later is saved, as on a local file.
 
-**Test.** `repeats/typeorm_failed_transaction_saves_queued_writes`. Of 192 shapes of such a failure, a local file saved something in all, and the package does in 28, where an item throws before any query.
+**Test.** In `repeats`: `typeorm_failed_transaction_saves_queued_writes`, `typeorm_lone_item_writes_behind_rollback`, `typeorm_unawaited_rollback_undoes_later_write` and `typeorm_late_rollback_undoes_failure_log`.

@@ -89,9 +89,10 @@ class Connection(sqlite3.Connection):
             self.before_commit()
         else:
             self._before_rollback()
-        super().__exit__(kind, error, traceback)
-        self._is_exempt &= not self._is_always_open()
-        return False
+        try:
+            return super().__exit__(kind, error, traceback)
+        finally:
+            self._is_exempt &= not (self._is_always_open() and super().in_transaction)
 
 
 class Cursor(sqlite3.Cursor):

@@ -1,0 +1,59 @@
+#!/usr/bin/python3
+"""A function that reads through a second, scoped session is still confirmed, and saves over a confirmed commit.
+
+`_prepare` (clients/python/pagefold/_dialect.py) renews that session's snapshot only for a repeat of the same `transaction` call,
+only in SQLite, and only if it has an entry with no `has_written`. So it misses:
+- twice: the next `transaction` call, which needs no rival and no `repeatable`;
+- objects: the session's objects, which a relationship's cycle keeps, and which a new query does not refresh;
+- listener: an engine with the `BEGIN` listener of SQLAlchemy's manual, which has no entry;
+- savepoint: a read in `begin_nested()`, which counts as a write.
+In the control the function ends that session after each read.
+"""
+
+import json
+
+from lib import must, py, shop, verdict
+
+shop("CREATE TABLE tag(id INTEGER PRIMARY KEY, stock_id); INSERT INTO tag VALUES (1, 1);")
+PROGRAM = """
+    import contextlib, json
+    from sqlalchemy import ForeignKey, create_engine, event, orm, select, text
+    from sqlalchemy.dialects import registry
+    from pagefold.sqlalchemy import transaction
+    registry.register("sqlite.pagefold", "pagefold.sqlalchemy", "Dialect")
+    class Base(orm.DeclarativeBase): pass
+    class Stock(Base):
+        __tablename__ = "stock"
+        id: orm.Mapped[int] = orm.mapped_column(primary_key=True)
+        n: orm.Mapped[int]
+        tags = orm.relationship("Tag", back_populates="stock")
+    class Tag(Base):
+        __tablename__ = "tag"
+        id: orm.Mapped[int] = orm.mapped_column(primary_key=True)
+        stock_id = orm.mapped_column(ForeignKey("stock.id"))
+        stock = orm.relationship(Stock, back_populates="tags")
+    engine, wrong = create_engine("sqlite+pagefold:///shop"), {}
+    for way in "twice", "objects", "listener", "savepoint":
+        rival("UPDATE stock SET n = 100")
+        second, calls = create_engine("sqlite+pagefold:///shop"), []
+        if way == "listener":
+            event.listen(second, "connect", lambda db, _: setattr(db, "isolation_level", None))
+            event.listen(second, "begin", lambda connection: connection.exec_driver_sql("BEGIN"))
+        Replica = orm.scoped_session(orm.sessionmaker(second))
+        def sell(connection):
+            with Replica.begin_nested() if way == "savepoint" else contextlib.nullcontext():
+                stock = Replica.scalars(select(Stock)).one()
+                n = stock.n
+                if way == "objects": [tag.stock for tag in stock.tags]
+            if CONTROL: Replica.remove()
+            if way != "twice" and not calls: rival("UPDATE stock SET n = n + 50")
+            calls.append(n)
+            connection.execute(text("UPDATE stock SET n = :n"), {"n": n - 1})
+        for _ in range(2 if way == "twice" else 1): transaction(engine, sell, repeatable=way != "twice")
+        Replica.remove()
+        with engine.connect() as connection: n = connection.scalar(text("SELECT n FROM stock"))
+        if n != (right := 98 if way == "twice" else 149): wrong[way] = f"{n}, not {right}"
+    print(json.dumps(wrong))
+"""
+wrong = json.loads(must(py(PROGRAM)))
+verdict(wrong, f"all was confirmed, and these were wrong: {wrong}")
