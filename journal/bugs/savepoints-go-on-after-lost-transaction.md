@@ -9,8 +9,7 @@ The `SAVEPOINT` after that began a new transaction. The package missed it too, s
 
 **Fix.** After a `ROLLBACK TO` or a `SAVEPOINT` in a failed transaction, an empty one is opened again whenever a statement has ended it, until the program itself says `ROLLBACK`, `COMMIT` or `BEGIN`.
 The first form looked only for `ROLLBACK TO`, and missed a holder that has lost its lock, where the `SAVEPOINT` itself is busy.
-That is not done for a transaction that began with `SAVEPOINT`, since such a program may never say one of those.
-Nor is it once statements have gone unheard: one of them may have been the `ROLLBACK`.
+It also left out transactions that began with `SAVEPOINT` or unheard. [A later fix](empty-transaction-ends-at-wrong-time.md) took those in.
 
 **Test.** `repeats/pdo_confirms_transaction_lost_in_outage`, `function_is_confirmed_after_lost_savepoint`, `unchanged_session_confirms_lost_order`, `bare_loop_confirms_lost_items`, and the two cases `no_later_savepoint_commits_…`. Each fails without the fix.
 

@@ -13,6 +13,7 @@ mod cookie;
 mod failure;
 mod hints;
 mod machine;
+mod nesting;
 pub mod sql;
 mod stalled;
 mod tracker;

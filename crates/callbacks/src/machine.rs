@@ -19,6 +19,7 @@ use pagefold_transaction::Error;
 
 use crate::abort::{Abort, Recovery, is_making_savepoint, is_releasing_outermost, may_be_flushing};
 use crate::cookie::{CookieSkew, User};
+use crate::nesting::Nesting;
 use crate::stalled::Stalled;
 use crate::{Account, During, Event, Failure, HostView, StatementView, Tracker, codes, sql};
 
@@ -60,10 +61,9 @@ pub struct Machine<H: HostView> {
     is_thought_open: bool,
     /// Whether a statement has since started outside any transaction. It may have been a `SAVEPOINT`.
     has_left_transaction: bool,
-    /// Whether the application has said `BEGIN`, and has since started nothing that ends or replaces that transaction.
-    has_begun: bool,
-    /// Whether it takes this transaction's failure for that of a savepoint, which it has rolled back to or could not make.
-    goes_on_by_savepoints: bool,
+    nesting: Nesting,
+    /// An inner `RELEASE` that is starting in an empty transaction, and has been given its savepoint.
+    harmless_release: Option<usize>,
     /// Whether an inner `RELEASE` has failed. SQLite drops the savepoint before it lets its modules write.
     has_lost_savepoint: bool,
     /// What a write or a commit has failed with, if SQLite then rolls back.
@@ -122,8 +122,8 @@ impl<H: HostView> Default for Machine<H> {
             needs_late_rollback: false,
             is_thought_open: false,
             has_left_transaction: false,
-            has_begun: false,
-            goes_on_by_savepoints: false,
+            nesting: Nesting::default(),
+            harmless_release: None,
             has_lost_savepoint: false,
             refusal: None,
             is_outlived: false,
@@ -148,7 +148,7 @@ impl<H: HostView> Machine<H> {
     pub fn note_unheard_spell(&mut self, host: &H) {
         (self.stepping, self.relayed_commit) = (None, None);
         self.abort.note_unheard_spell(host);
-        (self.has_begun, self.goes_on_by_savepoints) = (false, false);
+        self.nesting.forget();
     }
 
     /// It is back, and will be told of the end of each running statement.
@@ -173,7 +173,8 @@ impl<H: HostView> Machine<H> {
             Ok(Some(_)) => H::writes_local_file,
             _ => H::has_other_writer,
         };
-        let failure = self.abort.note_start(host, statement, || is_unsafe(host))?;
+        let is_harmless = self.harmless_release.take_if(|id| *id == statement.id()).is_some();
+        let failure = self.abort.note_start(host, statement, || is_unsafe(host)).filter(|_| !is_harmless)?;
         Some((failure, Recovery::before_statement(host)))
     }
 
@@ -268,36 +269,41 @@ impl<H: HostView> Machine<H> {
     ///
     /// That must find an empty one to roll back. A driver whose `ROLLBACK` fails may believe for ever that it is inside a
     /// transaction, and never commit again. What is left open by `ROLLBACK TO` can't commit.
+    ///
+    /// An inner `RELEASE` in that is given a savepoint too. If it failed, Django would roll back and raise nothing.
     pub fn stand_in(&mut self, host: &H, statement: H::Statement<'_>) -> Option<Vec<u8>> {
-        self.follow_transaction(host, statement);
-        // It would undo a write that is open, and may have given its row.
+        self.nesting.note_start(statement, !host.autocommit(), self.has_failed());
+        let is_inner = self.nesting.goes_on() && self.has_stand_in(host) && statement.has_verb(&["release"]);
         let is_late = self.is_rollback_owed && host.autocommit() && statement.rolls_back();
-        if !is_late || host.running().any(StatementView::writes) {
+        self.harmless_release = None;
+        // It would undo a write that is open, and may have given its row.
+        if !(is_late || is_inner) || host.running().any(StatementView::writes) {
             return None;
+        }
+        if is_inner {
+            self.harmless_release = Some(statement.id());
+            return Some([b"SAVEPOINT ", sql::savepoint(statement.sql()?)?].concat());
         }
         let Some(name) = sql::savepoint(statement.sql()?) else { return Some(b"BEGIN".into()) };
         self.abort.note_emptied(Error::Busy(ROLLED_BACK.into()));
         Some([b"BEGIN; SAVEPOINT ", name].concat())
     }
 
-    /// One of the application's statements is starting. It believes that it has ended its transaction even if that fails.
-    fn follow_transaction(&mut self, host: &H, statement: H::Statement<'_>) {
-        let ends = statement.has_verb(&["commit", "end"])
-            || statement.rolls_back() && !statement.rolls_back_to_savepoint();
-        if ends || statement.begins() || host.autocommit() && statement.has_verb(&["savepoint"]) {
-            (self.has_begun, self.goes_on_by_savepoints) = (statement.begins(), false);
-        }
+    fn has_failed(&self) -> bool {
+        self.abort.reason().is_some() || self.abort.is_standing_in()
     }
 
-    /// One has ended, and may have taken the failed transaction with it. An application that goes on by savepoints
-    /// takes any error for that of one. So it is given an empty one, or its next `SAVEPOINT` would begin one that commits.
-    pub fn keep_stand_in(&mut self, host: &H, ended: H::Statement<'_>) -> Option<Recovery> {
-        let has_failed = self.abort.reason().is_some() || self.abort.is_standing_in();
-        let is_lost = host.autocommit();
-        self.goes_on_by_savepoints |= self.has_begun
-            && (has_failed && !is_lost && ended.rolls_back_to_savepoint()
-                || (has_failed || is_lost) && ended.has_verb(&["savepoint"]));
-        let is_due = self.goes_on_by_savepoints
+    /// One of the application's statements has ended, and may have taken the failed transaction with it. One that goes on by
+    /// savepoints is given an empty one. `was_stopped` if the statement was made to fail as it started.
+    pub fn keep_stand_in(
+        &mut self,
+        host: &H,
+        ended: H::Statement<'_>,
+        was_stopped: bool,
+    ) -> Option<Recovery> {
+        let was_refused = || was_stopped || host.running().any(StatementView::writes);
+        self.nesting.note_end(ended, !host.autocommit(), self.has_failed(), was_refused);
+        let is_due = self.nesting.goes_on()
             && host.autocommit()
             && host.running().all(StatementView::is_waiting_query);
         is_due.then(|| {
@@ -345,6 +351,8 @@ impl<H: HostView> Machine<H> {
     /// [`Recovery::Reopen`] has been done.
     pub fn note_reopened(&mut self) {
         self.abort.note_reopened(self.is_locked());
+        // Its `BEGIN` was not the application's.
+        self.is_rollback_owed = true;
     }
 
     /// The client has found that SQLite must be shown no more of this transaction.

@@ -76,12 +76,12 @@ pub fn creates_index(sql: &[u8]) -> bool {
     ["create", "index"].iter().all(|wanted| words.next().is_some_and(|word| is_any(word, &[wanted])))
 }
 
-/// The savepoint's name in a `ROLLBACK TO`, as it is written, with whatever follows it.
+/// The savepoint's name in a `SAVEPOINT`, `RELEASE` or `ROLLBACK TO`, as it is written, with whatever follows it.
 pub fn savepoint(sql: &[u8]) -> Option<&[u8]> {
     let after = |piece: &[u8]| &sql[piece.as_ptr_range().end.addr() - sql.as_ptr().addr()..];
-    let mut rest = pieces(sql).skip_while(|piece| !is_any(piece, &["to"]));
-    let to = rest.next()?;
-    Some(after(rest.next().filter(|word| is_any(word, &["savepoint"])).unwrap_or(to)))
+    let mut rest = pieces(sql).skip_while(|piece| !is_any(piece, &["savepoint", "release", "to"]));
+    let keyword = rest.next()?;
+    Some(after(rest.next().filter(|word| is_any(word, &["savepoint"])).unwrap_or(keyword)))
 }
 
 /// A hash that is the same for statements that differ only in their literals.

@@ -198,7 +198,8 @@ impl Database {
                 if self.interrupted.take_if(|id| *id == statement.id()).is_some() {
                     host.take_back_interruption();
                 }
-                if self.failing.take_if(|id| *id == statement.id()).is_some() {
+                let was_stopped = self.failing.take_if(|id| *id == statement.id()).is_some();
+                if was_stopped {
                     statement.set_failure(None);
                 }
                 if statement.writes() {
@@ -210,7 +211,8 @@ impl Database {
                 self.machine.look_for_stall(&host, statement);
                 let recovery = self.machine.note_end(statement);
                 return recovery.or_else(|| {
-                    is_applications_statement().then(|| self.machine.keep_stand_in(&host, statement))?
+                    is_applications_statement()
+                        .then(|| self.machine.keep_stand_in(&host, statement, was_stopped))?
                 });
             }
             Event::Row => {}

@@ -1,0 +1,100 @@
+//! The transaction that the application believes it is in. SQLite may have lost that, with all its savepoints.
+//!
+//! An application that goes on by savepoints takes any error for that of one. So it must be kept in an empty transaction
+//! until it ends its own, or its next `SAVEPOINT` would begin one that commits. Where that end can't be told for sure, it is
+//! taken to have come: the statement then fails, and the connection is free.
+
+use crate::{StatementView, sql};
+
+#[derive(Default)]
+pub struct Nesting {
+    opening: Opening,
+    goes_on: bool,
+}
+
+#[derive(Default)]
+enum Opening {
+    #[default]
+    None,
+    /// Whether a transaction is open will be seen as the next statement starts.
+    Unknown,
+    Begin,
+    /// Perhaps by `SAVEPOINT`. The `RELEASE` of any but these, which were made inside it, may be its commit.
+    Other(Vec<Vec<u8>>),
+}
+
+impl Nesting {
+    /// Whether the application takes the failure of its transaction for that of a savepoint, which it has rolled back to
+    /// or could not make.
+    pub fn goes_on(&self) -> bool {
+        self.goes_on
+    }
+
+    /// Statements have gone unheard, or one is starting that may open a transaction.
+    pub fn forget(&mut self) {
+        *self = Self { opening: Opening::Unknown, goes_on: false };
+    }
+
+    /// One of the application's statements is starting. It believes that it has ended its transaction even if that fails.
+    pub fn note_start<'a>(&mut self, statement: impl StatementView<'a>, is_open: bool, has_failed: bool) {
+        // A blob may have ended the empty transaction unheard, and a driver that sees so sends no `ROLLBACK`.
+        self.goes_on &= is_open && !statement.begins();
+        if matches!(self.opening, Opening::Unknown) {
+            self.opening = if is_open && !has_failed { Opening::Other(Vec::new()) } else { Opening::None };
+        }
+        if !is_open && statement.begins() {
+            self.opening = Opening::Begin;
+        } else if !is_open && statement.has_verb(&["savepoint"]) {
+            self.forget();
+        } else if (statement.commits() || statement.rolls_back()) && !self.outlasts(statement) {
+            *self = Self::default();
+        }
+    }
+
+    /// Drops the savepoints that a `COMMIT`, `RELEASE` or `ROLLBACK` does. Says whether the transaction stays open.
+    fn outlasts<'a>(&mut self, statement: impl StatementView<'a>) -> bool {
+        let releases = statement.has_verb(&["release"]);
+        if !releases && !statement.rolls_back_to_savepoint() {
+            return false;
+        }
+        let Opening::Other(inner) = &mut self.opening else { return true };
+        let name = name(statement);
+        let found = inner.iter().rposition(|it| *it == name);
+        inner.truncate(found.map_or(0, |at| at + usize::from(!releases)));
+        found.is_some() || !releases
+    }
+
+    /// One has ended. `was_refused` if it may have failed and left the transaction open.
+    pub fn note_end<'a>(
+        &mut self,
+        statement: impl StatementView<'a>,
+        is_open: bool,
+        has_failed: bool,
+        was_refused: impl FnOnce() -> bool,
+    ) {
+        if matches!(self.opening, Opening::None | Opening::Unknown) {
+            return;
+        }
+        if !statement.has_verb(&["savepoint"]) {
+            self.goes_on |= has_failed && is_open && statement.rolls_back_to_savepoint();
+            return;
+        }
+        self.goes_on |= has_failed || !is_open;
+        if let Opening::Other(inner) = &mut self.opening
+            && is_open
+            && !was_refused()
+        {
+            inner.push(name(statement));
+        }
+    }
+}
+
+/// The savepoint that a statement names, in any case and with any quotes.
+fn name<'a>(statement: impl StatementView<'a>) -> Vec<u8> {
+    let written = statement.sql().and_then(sql::savepoint).unwrap_or_default();
+    sql::pieces(written)
+        .flatten()
+        .filter(|byte| !b"\"'`[]".contains(byte))
+        .map(u8::to_ascii_lowercase)
+        .collect()
+}
