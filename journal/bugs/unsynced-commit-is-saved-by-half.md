@@ -12,6 +12,7 @@ SQLite refuses that inside a transaction. One that attaches the file and writes 
 
 An independent test found two faults in the first form. It missed an `ATTACH` that went unheard, and took a pragma that an authorizer had refused for a safe setting (`outcomes/unheard_attach_is_saved_by_half`).
 The file now notes each setting as it is prepared, and refuses until it has seen that undone. And `MEMORY` can be left until a transaction's first write (`outcomes/journal_mode_after_begin_is_refused`).
+A second test found that this noted a `synchronous=OFF` inside a transaction too, which SQLite rejects, and so refused a safe commit. That is now left out (`repeats/refused_pragma_refuses_commit`).
 
 To ignore the pragmas everywhere would be simpler, but would change their answers for the many programs that attach nothing.
 
