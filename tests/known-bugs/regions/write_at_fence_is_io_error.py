@@ -51,6 +51,6 @@ for n in range(8):
         writer.join()
     kill_tree(source)
     kill_tree(follower)
-    if "SQLITE_IOERR_READ" in errors:
+    if set(errors) != {"SQLITE_READONLY"}:
         break
-verdict("SQLITE_IOERR_READ" in errors, f"the writers ended with {dict(errors)}")
+verdict(set(errors) != {"SQLITE_READONLY"}, f"the writers ended with {dict(errors)}")

@@ -124,6 +124,8 @@ fn keys_rotate_without_a_restart_and_a_removed_key_ends_open_connections() {
     fs::write(&trusted, &secret).unwrap();
     let log = || fs::read_to_string(server.pagefold.path("log")).unwrap();
     eventually(|| log().contains("ignored a change"));
+    // For its first 10 s the server goes on with the keys that it had.
+    assert!(server.command(&token, "list").is_ok() || log().contains("still unusable"));
     eventually(|| log().contains("still unusable"));
     fs::write(&trusted, &second).unwrap();
     server.command(&token, "list").unwrap();

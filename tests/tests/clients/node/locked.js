@@ -128,7 +128,7 @@ test("its requests and their jobs, all begun at once, are each saved or not by t
 
 test("whatever TypeORM's callers are told is saved, however their transactions, saves and writes overlap and fail", async () => {
   const source = await openTypeORM();
-  let [seed, count] = [1, 0];
+  let [seed, count, confirmed] = [1, 0, 0];
   const below = (most) => (seed = (seed * 48271) % 2147483647) % most;
   const pause = async () => {
     for (let left = below(3); left > 0; left--) await (below(2) ? new Promise(setImmediate) : null);
@@ -157,7 +157,9 @@ test("whatever TypeORM's callers are told is saved, however their transactions, 
     assert.deepEqual(column("SELECT buyer FROM sales").sort(), told.sort());
     assert.equal(source.driver.databaseConnection.inTransaction, false);
     db.exec("DELETE FROM sales");
+    confirmed += told.length;
   }
+  assert.ok(confirmed > count / 10, `only ${confirmed} of ${count} writes were confirmed`);
 });
 
 test("a query runner with no catch is committed though others write meanwhile, and leaves no lock behind", async () => {
