@@ -118,7 +118,7 @@ const STEPS = {
   async startTransaction(runner, step) {
     endLost(runner);
     losers.delete(runner);
-    if (endings.get(runner) !== "released") endings.delete(runner);
+    endings.delete(runner);
     if (undone.get(runner)) throw busy(UNDONE);
     levelsOf(runner)[runner.transactionDepth] = runner;
     starting.set(runner.driver.databaseConnection, runner);
