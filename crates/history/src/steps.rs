@@ -57,6 +57,9 @@ struct Step {
     /// Whether it has a shift, and has stood for longer than a [`GLITCH`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_lasted: bool,
+    /// If it went ahead and the other machines have yet to give their verdict, a time after the commits that it has dated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    disputed_until: Option<Timestamp>,
 }
 
 impl Step {
@@ -193,6 +196,11 @@ impl Steps {
                 (step.has_lasted, self.revision) = (true, self.revision + 1);
             }
         }
+        if now.is_agreed && !now.is_disputed {
+            for step in self.open.iter_mut().filter(|it| it.disputed_until.is_some()) {
+                (step.disputed_until, self.revision) = (None, self.revision + 1);
+            }
+        }
         // An idle database's manifest is to stay the same.
         if !(self.lead - IN_STEP / 2..self.lead + IN_STEP).contains(&lead) {
             self.lead = lead;
@@ -210,7 +218,12 @@ impl Steps {
         {
             shift.add_to(&mut self.shifts);
         }
-        self.open.iter_mut().for_each(|it| it.is_suspect = false);
+        for step in &mut self.open {
+            step.is_suspect = false;
+            // Nor will it see the verdict on a step ahead.
+            let disputed = step.disputed_until.take().and_then(|until| Misdated::new(step.from, until));
+            step.doubt = Misdated::span(step.doubt, disputed);
+        }
     }
 
     fn take(&mut self, mut step: Step, now: &Reading, believed: Timestamp) {
@@ -342,10 +355,13 @@ impl Steps {
     /// the date went wrong, and may leave before that is overruled. Returns how far they reach, if it is past `noted`.
     pub fn note_dispute(&mut self, dated: Timestamp, now: &Reading, noted: Timestamp) -> Option<Timestamp> {
         let early = now.may_be.filter(|made| *made > after(dated, SKEW)).map(|made| (dated, made));
-        // A step ahead that was measured has its own doubt, which ends with the step if all machines have taken that.
-        let is_measured =
-            || self.open.last().is_some_and(|it| it.is_measured && it.by > 0 && it.to >= self.since);
-        let late = now.may_only_be.filter(|_| !is_measured()).map(|made| (made, dated));
+        // All machines may be taking a step ahead that was measured, so its commits are in doubt only if no verdict comes.
+        let measured = self.open.last_mut().filter(|it| it.is_measured && it.by > 0 && it.to >= self.since);
+        let late = now.may_only_be.filter(|_| measured.is_none()).map(|made| (made, dated));
+        if let Some(step) = measured.filter(|it| now.may_only_be.is_some() && it.disputed_until < Some(dated))
+        {
+            (step.disputed_until, self.revision) = (Some(after(dated, SKEW)), self.revision + 1);
+        }
         let (from, to) = early.or(late).filter(|(_, to)| *to > noted)?;
         // The margin spares a write for each commit.
         let doubt = Misdated::new(from, after(to, SKEW))?;

@@ -7,6 +7,7 @@ use super::Mirror;
 use crate::clock::after;
 use crate::keys::{self, Fence, Head};
 use crate::manifest::Manifest;
+use crate::misdating::Misdated;
 use crate::time::SMALL_STEP;
 use crate::{Commit, Error, Gap, History, log};
 
@@ -32,6 +33,11 @@ impl History {
         let (mut manifest, epoch) = (Manifest::clone(&self.manifest()), self.epoch.next());
         manifest.sequence += 1;
         manifest.closed_time = manifest.closed_time.max(through);
+        // The source's doubts may reach into the future, but its commits end here. This cluster notes its own.
+        let end = self.archive.trusted_clock().latest().max(manifest.closed_time);
+        let doubts = manifest.extras.misdated.iter();
+        manifest.extras.misdated =
+            doubts.filter_map(|it| Misdated::new(it.after, it.until.min(end))).collect();
         manifest.extras.mirror = Some(Mirror { through, last: Some((head.version, head.time)) });
         let mut ops = vec![
             Op::Put(self.keys.fence.clone(), keys::encode(&Fence::Owned(epoch))),

@@ -56,6 +56,8 @@ pub struct Heard {
     last: Option<(Instant, Reports)>,
     /// By machine.
     words: BTreeMap<String, Word>,
+    /// The last words of machines that have fallen silent since.
+    silent: BTreeMap<String, Word>,
     /// This machine's wall clock.
     own: Option<Word>,
     /// When a step of any of them was last noticed.
@@ -77,7 +79,7 @@ impl Heard {
     /// Whether a report is recent cannot be judged by the clock in question, but a dead server's stays put.
     pub fn take(&mut self, began: Instant, reports: Reports, date: Timestamp) -> bool {
         let (heard, mut is_new) = (Instant::now(), false);
-        self.words.retain(|_, word| heard < word.heard + STALE);
+        self.silent.extend(self.words.extract_if(.., |_, word| heard >= word.heard + STALE));
         match &self.last {
             Some((read, _)) if *read >= began => return false,
             Some((read, before)) if heard < *read + RECENT => {
@@ -92,6 +94,7 @@ impl Heard {
                         if earlier.map_or(is_far, |earlier| word.departs_from(earlier)) {
                             self.stepped = Some(heard);
                         }
+                        self.silent.remove(host(server));
                         self.words.insert(host(server).into(), word);
                         is_new = true;
                     }
@@ -120,6 +123,7 @@ impl Heard {
     /// The latest time that more than half of the clocks have reached together, if another machine has been heard.
     ///
     /// A word that may be from before the last step adds nothing to the time that is `certain` already.
+    /// Machines that have fallen silent still count against a leap, or their loss could make a majority of the wrong clocks.
     pub fn reached(&mut self, wall: Timestamp, certain: Option<Timestamp>) -> Option<Timestamp> {
         self.note_own(wall);
         let time = |word: &Word| match word.dated_after < self.stepped {
@@ -127,8 +131,13 @@ impl Heard {
             false => Some(word.now()),
         };
         let mut times: Vec<_> = self.words.values().map(time).chain([Some(wall)]).collect();
-        times.sort_unstable();
-        times[(times.len() - 1) / 2].filter(|_| !self.words.is_empty())
+        let middle = |times: &mut [Option<Timestamp>]| {
+            times.sort_unstable();
+            times[(times.len() - 1) / 2]
+        };
+        let of_the_living = middle(&mut times);
+        times.extend(self.silent.values().map(|word| certain.max(Some(word.now()))));
+        of_the_living.min(middle(&mut times)).filter(|_| !self.words.is_empty())
     }
 
     /// By how much those may be too early.
@@ -209,6 +218,21 @@ mod tests {
             // This report was dated before the step, and held up.
             machines.beats(1, 40, others).await;
             assert_eq!(machines.days_reached(40), 0);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_machines_count_against_a_leap_and_never_for_one() {
+        for (before, after, reached) in [
+            ([40, 0, 0, 0], [Some(40), Some(0), None, None], 0),
+            ([0, 0, 40, 40], [Some(0), Some(0), None, None], 0),
+            ([0, 0, 0, 0], [Some(40), Some(40), None, None], 40),
+            ([40, 40, 40, 40], [Some(40), None, None, None], 40),
+        ] {
+            let mut machines = Machines::new(4).await;
+            machines.beats(5, 40, &before.map(Some)).await;
+            machines.beats(10, 40, &after).await;
+            assert_eq!(machines.days_reached(40), reached, "{before:?}, {after:?}");
         }
     }
 
