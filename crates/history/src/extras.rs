@@ -110,6 +110,14 @@ impl Loans {
         }
     }
 
+    /// The latest of these and of a source's `heads`.
+    pub fn merged(&self, heads: &[Timestamp]) -> Self {
+        let mut all = [&self.0, heads].concat();
+        all.sort_unstable();
+        all.dedup();
+        Self(all.split_off(all.len().saturating_sub(Self::MOST)))
+    }
+
     pub fn has(&self, head: Timestamp) -> bool {
         self.0.contains(&head)
     }

@@ -392,7 +392,7 @@ impl Archive {
         if folder.newest_sequence().is_some() {
             return Ok(());
         }
-        // Its last sequence number is not known, but none is as high as the time.
+        // Its last sequence number is not known, but none is as high as the time. `given_up_at` knows it by that.
         let last = Checkpoint::new(id, label, &Manifest { sequence: now.0, ..Manifest::new(now) });
         folder.store(store, &last.tombstone(now)).await
     }

@@ -99,7 +99,13 @@ impl Checkpoint {
             true => self.sequence() >= other.sequence(),
             false => self.may_descend_from(other) && !self.is_outlived_by(other),
         };
+        let is_later = is_later && self.given_up_at().is_none_or(|at| other.last_change() <= at);
         self.is_tombstone() && is_later && !self.has_lost(other.head().version) && !other.has_diverged()
+    }
+
+    /// The date of a tombstone from `drop_unseen`. Its sequence number is just that date, and says nothing of what came later.
+    fn given_up_at(&self) -> Option<Timestamp> {
+        self.dropped().map(|it| it.at).filter(|at| self.sequence().checked_sub(1) == Some(at.0))
     }
 
     /// Ends the time that it answers for where `longer`, which includes it, has a commit that it lacks. A source that

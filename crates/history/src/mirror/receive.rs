@@ -42,7 +42,7 @@ impl History {
         batch: Bytes,
         announce: Announce<'_>,
     ) -> Result<(), Error> {
-        let Batch { base, sequence, policy, content, through, mut lent } = Batch::decode(batch).await?;
+        let Batch { base, sequence, policy, content, through, lent } = Batch::decode(batch).await?;
         if sequence >= intake.sequence {
             let own = Policy::of(&self.manifest());
             if let Some(policy) = Some(policy.over(&own)).filter(|new| *new != own) {
@@ -51,9 +51,8 @@ impl History {
             intake.sequence = sequence;
         }
         // A backup can then tell that this has gone on from what it has of the source.
-        lent.retain(|head| !self.manifest().extras.lent.has(*head));
-        if !lent.is_empty() {
-            self.publish(|manifest| lent.into_iter().for_each(|head| manifest.extras.lent.add(head))).await?;
+        if !lent.is_empty() && self.manifest().extras.lent.merged(&lent) != self.manifest().extras.lent {
+            self.publish(|manifest| manifest.extras.lent = manifest.extras.lent.merged(&lent)).await?;
         }
         if base != self.head() || matches!(&content, Content::Part(part) if part.after != intake.page()) {
             return Ok(());

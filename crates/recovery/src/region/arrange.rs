@@ -72,10 +72,11 @@ impl Pair {
 
     /// Whether a dropped copy was made because an operator had deleted the last. It then has the date of that one's tombstone.
     async fn replaces_erased(&self, subject: &Subject, copy: &Listing) -> Result<bool, Error> {
-        let erased = self.in_follower.erased_at(&self.follower, copy).await?;
-        Ok(subject.copies.iter().any(|(it, state)| {
-            it.id == copy.id && matches!(state, State::Dropped { at, .. } if Some(*at) == erased)
-        }))
+        let Some(erased) = self.in_follower.erased_at(&self.follower, copy).await? else { return Ok(false) };
+        let has_its_date = subject.copies.iter().any(|(it, state)| {
+            it.id == copy.id && matches!(state, State::Dropped { at, .. } if *at == erased)
+        });
+        Ok(has_its_date && self.has_own_tombstone(copy, erased).await?)
     }
 
     async fn date_of_erasure(&self, original: &Original, copy: &Listing) -> Result<Option<Timestamp>, Error> {

@@ -69,8 +69,7 @@ impl Remains {
 
     /// If the cluster has by now deleted a database with this one's name and date of creation, the date of its last drop.
     pub async fn erased_at(&self, cluster: &Cluster, twin: &Listing) -> Result<Option<Timestamp>, Error> {
-        let is_it = |it: &Checkpoint| it.label.name == twin.name.as_str() && it.label.created == twin.created;
-        let found = self.search(cluster, is_it).await?;
+        let found = self.search(cluster, |it| has_label_of(it, twin)).await?;
         let is_lost = found.iter().any(|it| it.dropped().is_none());
         let drops = found.iter().filter(|it| it.is_tombstone()).filter_map(Checkpoint::dropped);
         Ok(drops.map(|it| it.at).max().filter(|_| !is_lost))
@@ -78,6 +77,15 @@ impl Remains {
 }
 
 impl Pair {
+    /// Whether the follower has a tombstone of a twin that was dropped `at` this time, other than those that the source has.
+    pub(super) async fn has_own_tombstone(&self, twin: &Listing, at: Timestamp) -> Result<bool, Error> {
+        let is_it = |it: &Checkpoint| it.is_tombstone() && has_label_of(it, twin);
+        let mut ours = self.in_follower.search(&self.follower, is_it).await?;
+        ours.retain(|it| it.dropped().is_some_and(|dropped| dropped.at == at));
+        let theirs = self.in_source.search(&self.source, is_it).await?;
+        Ok(ours.iter().any(|own| theirs.iter().all(|it| it.id != own.id)))
+    }
+
     /// Copies what belongs to no copy: the source's log of actions, and its word on the databases that it lacks.
     pub(super) async fn copy_the_rest(&self, source: u64) -> Result<(), Error> {
         self.copy_absences(source).await.and(copy_shared(&self.source, &self.follower).await)
@@ -124,6 +132,10 @@ impl Pair {
         };
         self.copy_lost_names(source).await.and(tombstones.await)
     }
+}
+
+fn has_label_of(checkpoint: &Checkpoint, twin: &Listing) -> bool {
+    checkpoint.label.name == twin.name.as_str() && checkpoint.label.created == twin.created
 }
 
 async fn names_and_lost(cluster: &Cluster) -> Result<(BTreeSet<Name>, Vec<Listing>), Error> {

@@ -1,0 +1,13 @@
+# Giving up a name dropped later commits
+
+**Found by** an independent test of the fixes to regions.
+
+**How it showed.** A new cluster gave up a database that went on in the old one. `recover --only` from a later backup exited with 0, but brought it back as dropped.
+
+**Cause.** The tombstone of [an earlier fix](given-up-database-comes-back-live.md) has the time as its sequence number, so it ended every checkpoint that the id would ever have.
+
+**Fix.** Such a tombstone ends only a checkpoint that was last seen before the drop.
+
+**Test.** `regions/given_up_name_drops_later_commits`.
+
+**Cost.** This compares the dates of two clusters. If the old one's was ahead, a database that was given up soon after its last backup can come back live.
