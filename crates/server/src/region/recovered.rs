@@ -218,7 +218,12 @@ impl Node {
     }
 
     async fn take_on(&self, kept: &StoredTies) -> Result<(), Refusal> {
-        key(&self.groups.first()).set(Some(kept)).await?;
+        let first = self.groups.first();
+        // The pack store does not say whether a promotion counts on the fence.
+        if kept.ties.is_fenced {
+            super::seal(&first).set(Some(&kept.ties.serial)).await?;
+        }
+        key(&first).set(Some(kept)).await?;
         self.region.learn(&kept.ties, None);
         self.tell_groups().await
     }

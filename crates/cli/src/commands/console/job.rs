@@ -239,12 +239,13 @@ impl Cells {
 }
 
 /// Text that is not UTF-8 becomes SQL, as in `'M' || x'fc' || 'ller'`. That needs no quotes in CSV, unlike any valid text.
+/// So it must hold nothing at which a spreadsheet starts a new cell.
 fn legible(value: &Datum) -> Cow<'_, Datum> {
     let (Datum::Text(text), true) = (value, value::is_invalid_text(value)) else {
         return Cow::Borrowed(value);
     };
     let marked = text.utf8_chunks().flat_map(|chunk| {
-        let valid = chunk.valid().bytes().map(|byte| (!b",\"\r\n".contains(&byte), byte));
+        let valid = chunk.valid().bytes().map(|byte| (!b",;\t\"\r\n".contains(&byte), byte));
         valid.chain(chunk.invalid().iter().map(|byte| (false, *byte)))
     });
     let part = |run: &[(bool, u8)]| {
@@ -264,5 +265,16 @@ fn kind(value: &Datum) -> &'static str {
         Datum::Text(_) if value::is_invalid_text(value) => "invalid",
         Datum::Text(_) => "text",
         Datum::Blob(_) => "blob",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalid_text_holds_no_separator_of_cells() {
+        let shown = value::text(&legible(&Datum::Text(b"a;=1\t=2,\x80".to_vec())));
+        assert_eq!(shown, "'a' || x'3b' || '=1' || x'09' || '=2' || x'2c80'");
     }
 }

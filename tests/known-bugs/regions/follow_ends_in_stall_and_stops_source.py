@@ -1,0 +1,34 @@
+#!/usr/bin/python3
+"""A lone source stalls for 8.5 s, and `follow` is killed in the last half second of that. The source then takes no writes until
+an operator gives their word, though "a `follow` that is stopped or killed closes its connections, and stops nothing".
+
+Cause: `follow` has several connections by then. The end of each but the last is ignored because another is still open. That
+of the last is ignored if it is the first one, whose `sent_after` is over 7.5 s old (server/src/region/tether.rs, `hang_up`).
+It depends on the order in which they are read, so four sources are tried.
+
+Control: the stall is 4 s.
+"""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from lib import CONTROL, caught_up, elsewhere, follow, free_address, give_up, kill_tree, make, serve, verdict
+
+sources, followings = [serve(f"source{it}", free_address()) for it in range(4)], []
+for number, source in enumerate(sources):
+    make(source, "shop")
+    followings.append(follow(source.url, serve(f"follower{number}", free_address()).url, "--json"))
+    caught_up(followings[-1]) or give_up(followings[-1].said())
+time.sleep(1)
+for source in sources:
+    source.send_signal(signal.SIGSTOP)
+time.sleep(3.5 if CONTROL else 8)
+for following in followings:
+    kill_tree(following)
+time.sleep(0.5)
+for source in sources:
+    source.send_signal(signal.SIGCONT)
+time.sleep(14)
+answers = list(ThreadPoolExecutor(4).map(lambda it: elsewhere(it.url, "shop", "INSERT INTO t VALUES (2)"), sources))
+verdict(any(answers), f"14 s later the sources answer a write with {answers}")
