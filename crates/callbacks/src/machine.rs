@@ -17,7 +17,9 @@ use std::ffi::c_int;
 use pagefold_format::header::Header;
 use pagefold_transaction::Error;
 
-use crate::abort::{Abort, Recovery, is_making_savepoint, is_releasing_outermost, may_be_flushing};
+use crate::abort::{
+    Abort, Recovery, is_making_savepoint, is_releasing_outermost, may_be_flushing, must_forget_savepoints,
+};
 use crate::cookie::{CookieSkew, User};
 use crate::nesting::Nesting;
 use crate::stalled::Stalled;
@@ -64,6 +66,8 @@ pub struct Machine<H: HostView> {
     nesting: Nesting,
     /// An inner `RELEASE` that is starting in an empty transaction, and has been given its savepoint.
     harmless_release: Option<usize>,
+    /// Whether SQLite has been told of a failure since the application last started a statement.
+    has_told_failure: bool,
     /// Whether an inner `RELEASE` has failed. SQLite drops the savepoint before it lets its modules write.
     has_lost_savepoint: bool,
     /// What a write or a commit has failed with, if SQLite then rolls back.
@@ -124,6 +128,7 @@ impl<H: HostView> Default for Machine<H> {
             has_left_transaction: false,
             nesting: Nesting::default(),
             harmless_release: None,
+            has_told_failure: false,
             has_lost_savepoint: false,
             refusal: None,
             is_outlived: false,
@@ -207,6 +212,7 @@ impl<H: HostView> Machine<H> {
 
     /// SQLite is being told of a failure, which may end the application's transaction.
     pub fn note_failure(&mut self, host: &H) {
+        self.has_told_failure = true;
         self.is_rollback_owed |= !host.autocommit() || host.is_committing();
         self.has_lost_savepoint |= !host.autocommit() && host.running().any(|it| it.has_verb(&["release"]));
     }
@@ -272,10 +278,14 @@ impl<H: HostView> Machine<H> {
     ///
     /// An inner `RELEASE` in that is given a savepoint too. If it failed, Django would roll back and raise nothing.
     pub fn stand_in(&mut self, host: &H, statement: H::Statement<'_>) -> Option<Vec<u8>> {
+        if !host.autocommit() && !self.has_failed() {
+            let is_writing = self.is_writing();
+            self.nesting.look_for_unheard_opening(|| is_writing || host.has_other_writer());
+        }
         self.nesting.note_start(statement, !host.autocommit(), self.has_failed());
         let is_inner = self.nesting.goes_on() && self.has_stand_in(host) && statement.has_verb(&["release"]);
         let is_late = self.is_rollback_owed && host.autocommit() && statement.rolls_back();
-        self.harmless_release = None;
+        (self.harmless_release, self.has_told_failure) = (None, false);
         // It would undo a write that is open, and may have given its row.
         if !(is_late || is_inner) || host.running().any(StatementView::writes) {
             return None;
@@ -301,7 +311,9 @@ impl<H: HostView> Machine<H> {
         ended: H::Statement<'_>,
         was_stopped: bool,
     ) -> Option<Recovery> {
-        let was_refused = || was_stopped || host.running().any(StatementView::writes);
+        // A module may write as a savepoint is made.
+        let failed_midway = self.has_told_failure && self.has_failed();
+        let was_refused = || was_stopped || failed_midway || host.running().any(StatementView::writes);
         self.nesting.note_end(ended, !host.autocommit(), self.has_failed(), was_refused);
         let is_due = self.nesting.goes_on()
             && host.autocommit()
@@ -331,6 +343,8 @@ impl<H: HostView> Machine<H> {
 
     /// A statement has ended, or is about to be reset.
     pub fn note_end(&mut self, statement: H::Statement<'_>) -> Option<Recovery> {
+        // `query_only` fails a module's write with no call to the file.
+        self.has_told_failure |= self.forbids_writes() && statement.writes();
         let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
         let was_relayed = self.relayed_commit.take_if(|id| *id == statement.id()).is_some();
         self.abort.note_end(statement, was_stepping || was_relayed)
@@ -848,6 +862,9 @@ impl<H: HostView> Machine<H> {
         }
         if failure.code != codes::BUSY {
             self.refusal.get_or_insert_with(|| failure.clone());
+        }
+        if must_forget_savepoints(host, failure) && !self.abort.is_standing_in() {
+            self.look_for_failed_release(host, Error::Invalid(failure.message.clone()));
         }
         // With a predicate lock, what we have heard can't be trusted: the trace callback may since have been replaced.
         if self.being_reset(host).next().is_some() || is_predicate_locked || self.commits_for_another(host) {

@@ -14,9 +14,11 @@ pub struct Nesting {
 
 #[derive(Default)]
 enum Opening {
-    #[default]
     None,
-    /// Whether a transaction is open will be seen as the next statement starts.
+    /// It was seen to be over. Another may open unheard, and only the file that finds the trace callback gone knows of that.
+    Closed,
+    /// Whether a transaction is open will be seen as the next statement starts. A file may be attached inside one.
+    #[default]
     Unknown,
     Begin,
     /// Perhaps by `SAVEPOINT`. The `RELEASE` of any but these, which were made inside it, may be its commit.
@@ -32,7 +34,14 @@ impl Nesting {
 
     /// Statements have gone unheard, or one is starting that may open a transaction.
     pub fn forget(&mut self) {
-        *self = Self { opening: Opening::Unknown, goes_on: false };
+        *self = Self::default();
+    }
+
+    /// A statement is about to start in a transaction that has not failed. No empty one `has_written`, in any file.
+    pub fn look_for_unheard_opening(&mut self, has_written: impl FnOnce() -> bool) {
+        if matches!(self.opening, Opening::Closed) && has_written() {
+            self.forget();
+        }
     }
 
     /// One of the application's statements is starting. It believes that it has ended its transaction even if that fails.
@@ -47,7 +56,7 @@ impl Nesting {
         } else if !is_open && statement.has_verb(&["savepoint"]) {
             self.forget();
         } else if (statement.commits() || statement.rolls_back()) && !self.outlasts(statement) {
-            *self = Self::default();
+            *self = Self { opening: Opening::None, goes_on: false };
         }
     }
 
@@ -72,7 +81,10 @@ impl Nesting {
         has_failed: bool,
         was_refused: impl FnOnce() -> bool,
     ) {
-        if matches!(self.opening, Opening::None | Opening::Unknown) {
+        if matches!(self.opening, Opening::None) && !is_open {
+            self.opening = Opening::Closed;
+        }
+        if matches!(self.opening, Opening::None | Opening::Closed | Opening::Unknown) {
             return;
         }
         if !statement.has_verb(&["savepoint"]) {
