@@ -126,6 +126,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Old data, the packages and the manual, tried as a user would](old-data-and-packages.md)
 - [What was kept of the work after 5645dc8](unlanded-work.md)
 - [Fixing the bugs of 5645dc8: what was checked](correctness-round.md)
+- [Faults that do not yet stay where they are](faults-left-open.md)
 - [A transaction's function runs once, unless it is declared repeatable](functions-run-once.md)
 
 ## Bugs
@@ -197,9 +198,11 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [A lone conditional insert that added no row was busy at once](bugs/conditional-insert-is-busy.md)
 - [A conflict or a lost lock gave an error that no application retries](bugs/conflict-is-called-interrupted.md)
 - [The console confused some unusual values](bugs/console-confuses-unusual-values.md)
+- [Invalid text could start a new cell in the console's CSV](bugs/console-csv-splits-invalid-text.md)
 - [The console showed and saved misleading answers](bugs/console-misleads.md)
 - [The console showed a part of a row's history as all, and another database for a link](bugs/console-shows-part-or-stranger.md)
 - [A template that was copied to a new listed file was ignored](bugs/copied-template-is-ignored.md)
+- [A copied tombstone erased the follower's copy](bugs/copied-tombstone-erases-followers-copy.md)
 - [A copy of etcd behind a proxy passed for its original](bugs/copy-behind-proxy-deletes-packs.md)
 - [A copy in its original's very place deleted packs](bugs/copy-in-originals-place-deletes-packs.md)
 - [A fork or a copy kept deleted rows' integer keys](bugs/copy-keeps-deleted-integer-keys.md)
@@ -251,7 +254,10 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [Huge empty files took a megabyte of memory each](bugs/empty-files-exhaust-server-memory.md)
 - [A group without packs marked a bare mount point](bugs/empty-group-marks-bare-mount.md)
 - [A source with no database could not be recovered](bugs/empty-source-is-not-recovered.md)
+- [The empty transaction in place of a lost one ended too early, or never](bugs/empty-transaction-ends-at-wrong-time.md)
+- [More ways in which work was confirmed after its transaction was lost](bugs/empty-transaction-is-missed-or-outstays.md)
 - [A backup's encryption settings stopped the supervisors' Ceph](bugs/encryption-variable-stops-own-ceph.md)
+- [The end of `follow` in a stall stops the source](bugs/end-of-follow-in-stall-stops-source.md)
 - [Commits that were under way as a token ended reported an unknown outcome (partly open)](bugs/ended-grant-leaves-outcome-unknown.md)
 - [A transaction that had ended could be given the lock after a move](bugs/ended-transaction-gets-lock.md)
 - [A tenant's endless trigger stalled `pagefold sql`](bugs/endless-trigger-stalls-sql.md)
@@ -275,6 +281,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [Recovered databases in two groups shared packs](bugs/family-split-across-groups-loses-packs.md)
 - [A recovery on a new machine whose date was ahead collected all history](bugs/fast-clock-eats-recovered-history.md)
 - [A date that is a little ahead refuses the oldest part of the window (since closed)](bugs/fast-clock-refuses-window.md)
+- [An owner whose date had stepped ahead died before it was overruled](bugs/fast-owner-dies-before-verdict.md)
 - [What a test of the functions that run once, and of the drivers' guards, found](bugs/faults-of-locked-functions.md)
 - [The feed took an application's table for a full-text index](bugs/feed-leaves-out-own-table.md)
 - [The feed mistook one break in a history for another](bugs/feed-mistakes-breaks.md)
@@ -314,6 +321,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [Gaps in the new guards of the packages, `migrate` and `import`](bugs/gaps-in-the-guards-of-packages-and-migrate.md)
 - [A view that gathered two transactions was left half done (since closed)](bugs/gathered-transactions-half-done.md)
 - [A database that was given up came back live](bugs/given-up-database-comes-back-live.md)
+- [Giving up a name dropped later commits](bugs/given-up-name-drops-later-commits.md)
 - [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
 - [After a reset, a holder's commit waited for its own lock](bugs/grant-on-replaced-link.md)
 - [Under gevent, conflicting transactions stall their process (since closed)](bugs/greenlets-stall.md)
@@ -497,9 +505,12 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [A query in a profile callback was an I/O error (partly open)](bugs/profile-callback-meets-our-pragma.md)
 - [A paused `promote` missed that its fence had been lifted](bugs/promote-misses-lifted-fence.md)
 - [A dropped copy answered for times that it had never heard of](bugs/promoted-copy-answers-past-its-end.md)
+- [A promoted follower refused the times of its own commits](bugs/promoted-follower-refuses-own-commits.md)
 - [A promotion or a partial recovery forgot what it had not copied](bugs/promotion-forgets-what-is-absent.md)
 - [A promoted follower answered by its source's slow clock](bugs/promotion-from-slow-clock.md)
+- [A promotion pushed out the follower's own loans](bugs/promotion-pushes-out-followers-loan.md)
 - [A planned promotion split a history in the backup](bugs/promotion-splits-history-in-backup.md)
+- [A promotion splits the history of a dropped database](bugs/promotion-splits-history-of-dropped.md)
 - [A proxy hid that etcd had been put back](bugs/proxy-hides-restart-of-etcd.md)
 - [A purge overlooked the caches of some stopped servers](bugs/purge-forgets-stopped-caches.md)
 - [Deleted rows' integer keys outlasted every purge](bugs/purge-keeps-integer-keys.md)
@@ -523,6 +534,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [`recover --verify` did not read a database that the backup lacked](bugs/recover-verify-skips-unbacked.md)
 - [A follower took writes after a recovery in place](bugs/recovered-follower-takes-writes.md)
 - [A source that was recovered in place could not be followed again](bugs/recovered-source-cannot-be-followed.md)
+- [A recovered source forgot that its fence was sealed](bugs/recovered-source-forgets-seal.md)
 - [A fenced source took writes after a recovery in place](bugs/recovered-source-takes-writes.md)
 - [`recover` called the old cluster without TLS](bugs/recovery-calls-in-clear-text.md)
 - [A recovery lost its lock to the end of another, and went on without it](bugs/recovery-goes-on-without-lock.md)
@@ -626,6 +638,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [Safeguards were off under a VFS shim, and in a build that locks exclusively](bugs/shim-disables-safeguards.md)
 - [A VACUUM that cut much off the file could never commit](bugs/shrinking-vacuum-never-commits.md)
 - [A thread could panic as a server ended](bugs/sigterm-panics.md)
+- [Two wrong clocks of five deleted history once two right machines were lost](bugs/silent-machines-leave-wrong-majority.md)
 - [A silent name server kept a stopped server's process alive](bugs/silent-name-server-delays-stop.md)
 - [Silent replicas confirmed that a key was absent](bugs/silent-replicas-confirm-absence.md)
 - [Each silent waiter kept all writers out for 3 s](bugs/silent-waiters-stall-writers.md)
@@ -633,6 +646,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [A clock that was seconds off dated commits](bugs/slightly-wrong-clock-is-not-overruled.md)
 - [A clock that had been behind made collection delete young versions](bugs/slow-clock-eats-the-window.md)
 - [One date could end a drop's window](bugs/slow-clock-makes-drop-final.md)
+- [One of two machines steps far back, and takes a database over (open)](bugs/slow-clock-of-two-machines.md)
 - [With one of three dates behind, versions are refused seconds before the window ends (since closed)](bugs/slow-clock-refuses-window.md)
 - [A slow disk wedged a lone server that had many databases](bugs/slow-disk-wedges-lone-server.md)
 - [A commit never got through a slow tunnel](bugs/slow-tunnel-never-commits.md)
@@ -693,6 +707,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [Our errors made TypeORM lose count of its transactions](bugs/typeorm-loses-count.md)
 - [TypeORM mixes up transactions that overlap (its own bug, partly worked round)](bugs/typeorm-mixes-up-transactions.md)
 - [TypeORM confirmed a transaction and rolled it back with another](bugs/typeorm-nests-unrelated-transactions.md)
+- [A refused TypeORM write undid the save that followed a rollback](bugs/typeorm-refusal-undoes-failure-log.md)
 - [One request's TypeORM rollback undid half of another's transaction](bugs/typeorm-rollback-ends-anothers.md)
 - [A failed TypeORM transaction saved its other items' writes](bugs/typeorm-saves-writes-behind-its-rollback.md)
 - [A driver's ROLLBACK failed, and it never committed again (partly open)](bugs/typeorm-stops-committing.md)

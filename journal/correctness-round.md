@@ -117,3 +117,47 @@ The cost was measured as above, and every answer was right.
 | `hot --processes 200` | 10,059, 8,541, 9,593 | 8,531, 8,258, 8,769 |
 | `fleet`, transactions a second | 3,916, 3,915, 3,902 | 3,882, 3,934, 3,874 |
 | its writes' p99, in ms | 14.5, 15.9, 16.4 | 15.6, 16.1, 16.8 |
+
+## The fourth set of fixes, after c3eaa70e
+
+Three independent tests of c3eaa70e found 26 bugs: 14 in the drivers, six in the operator's tools, and six with wrong clocks in recorded runs. Those had 92,794 commits and 600 faults, with TLS, tokens,
+local files and rolling upgrades, and showed nothing else.
+
+Eight more tried the fixes, for 10 to 20 minutes each, and made 46 finds. Half of them had come with a fix. Each has a script, as fixed or as open.
+
+| fixes of | finds | new with them |
+| --- | --- | --- |
+| the packages | 9 | 5 |
+| tokens, erasure and `migrate` | 5 | 2, one of which deleted a pack's last copy |
+| the extension | 3 | 2 |
+| savepoints | 7 | 3 |
+| the packages and the extension again | 7 | 5 |
+| regions and backups | 6 | 3 |
+| clocks | 4 | 1 |
+| savepoints and TypeORM again | 5 | 3 |
+
+Each of three changes in a row to the order of TypeORM's queries brought a new loss. A patch from outside can't tell whose query it has, so we expect more there.
+
+**No independent test has seen** c8fb7f6b, 6a2d9f6b, 26b4879e, 6c8c6afc, 96d7e00f or the last change to savepoints. Nor were S3, Ceph or a `follow` of 5645dc8 tried with these fixes.
+
+### The recorded checks of the promises
+
+They had not run on the third set. On c3eaa70e all three failed, for versions that no client had committed:
+
+- [A fork's](bugs/trial-fork-has-another-version.md). That fix is undone in part, which opens a hole again.
+- [A purge's](bugs/purge-keeps-integer-keys.md). That fix stays, since without it deleted keys stay for good. **So `check-features` and `check-habits` fail as they stand.** We ran a copy, which takes
+  such a version only during a recorded purge, replays it as no change, and dumps it. It also declares most of its functions repeatable, and requires that the others are called once.
+  An independent reader found its first form weaker in three ways, which led to this one.
+
+`check-features` takes its old clients for those of 23cab19, which have only exact ids. Given those of 5645dc8, it reported their gaps.
+
+### Tests
+
+An independent reader found 30 of 34 changed tests as strict as before. Three were then tightened. The fault check's excuses are narrower than on c3eaa70e, and are those of the manual.
+`views.rs` checks the refusal again, the exception for files with no journal is the local file's again, and [the raised waits](bugs/last-witness-restarts-in-outage.md) had hidden a bug.
+
+A run of all tests on e13466ff, at a load of over 100, passed 2,493 of 2,494. `an_index_goes_on_catching_up_under_the_next_owner` was stopped after 15 minutes, in its last build. Its writers made a row
+longer with each commit, so each slow build left a larger table for the next, which passed 200 MB. Rows now stop growing at 4,200 bytes, and it took 17 s.
+
+The fault check failed two of four rounds with wrong clocks, on a debug build under that load. No answer was wrong. [One](doubtful-times.md) had a failed move and a slow start, which 39 restarts of a whole
+cluster did not repeat. In the other, with seed 7, a Ceph monitor that was ten minutes ahead marked two OSDs down, and the guard kept them out until the last restart. **Neither cause is known, and neither has a script.**
