@@ -138,7 +138,7 @@ Eight more tried the fixes, for 10 to 20 minutes each, and made 46 finds. Half o
 
 Each of three changes in a row to the order of TypeORM's queries brought a new loss. A patch from outside can't tell whose query it has, so we expect more there.
 
-**No independent test has seen** c8fb7f6b, 6a2d9f6b, 26b4879e, 6c8c6afc, 96d7e00f or the last change to savepoints. Nor were S3, Ceph or a `follow` of 5645dc8 tried with these fixes.
+**No independent test has seen** c8fb7f6b, 6a2d9f6b, 26b4879e, 6c8c6afc, 96d7e00f or 13a2cc84. Nor were S3, Ceph or a `follow` of 5645dc8 tried with these fixes.
 
 ### The recorded checks of the promises
 
@@ -157,7 +157,8 @@ An independent reader found 30 of 34 changed tests as strict as before. Three we
 `views.rs` checks the refusal again, the exception for files with no journal is the local file's again, and [the raised waits](bugs/last-witness-restarts-in-outage.md) had hidden a bug.
 
 A run of all tests on e13466ff, at a load of over 100, passed 2,493 of 2,494. `an_index_goes_on_catching_up_under_the_next_owner` was stopped after 15 minutes, in its last build. Its writers made a row
-longer with each commit, so each slow build left a larger table for the next, which passed 200 MB. Rows now stop growing at 4,200 bytes, and it took 17 s.
+longer with each commit, so each slow build left a larger table for the next, which passed 200 MB. A row now starts small again at 4,500 bytes, as a second reader advised.
+The number of a build's rounds is bounded, but not their time, and no test forces that bound.
 
 The fault check failed two of four rounds with wrong clocks, on a debug build under that load. No answer was wrong. [One](doubtful-times.md) had a failed move and a slow start, which 39 restarts of a whole
 cluster did not repeat. In the other, with seed 7, a Ceph monitor that was ten minutes ahead marked two OSDs down, and the guard kept them out until the last restart. **Neither cause is known, and neither has a script.**

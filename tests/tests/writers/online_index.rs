@@ -219,7 +219,7 @@ fn beside_writers(uri: &str, work: impl FnOnce() + Send) {
                 while !is_over.load(Relaxed) {
                     // Without a limit, each slow build would leave a larger table for the next.
                     let change = format!(
-                        "UPDATE t SET a = hex(randomblob(9)), pad = zeroblob(min(length(pad) + 900, 4200)) WHERE id = {}",
+                        "UPDATE t SET a = hex(randomblob(9)), pad = zeroblob((length(pad) + 900) % 4500) WHERE id = {}",
                         fastrand::u32(1..4000)
                     );
                     retry(&other, || other.execute_batch(&change));
