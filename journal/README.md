@@ -723,6 +723,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [An unheard `COMMIT` succeeded with nothing saved](bugs/unheard-commit-saves-nothing.md)
 - [In plain mode, an outage alone ended a transaction at an unheard reset](bugs/unheard-reset-gives-up-in-outage.md)
 - [A query read the past after an unheard rollback by a temporary R-tree](bugs/unheard-rollback-keeps-snapshot.md)
+- [In plain mode with a trace callback, a commit saves only the later items](bugs/unheard-savepoint-ends-nesting.md)
 - [A file that was never imported opened as empty, with no warning](bugs/unimported-file-opens-empty-in-silence.md)
 - [A look after an unknown outcome could still be wrong](bugs/unknown-commit-is-not-final.md)
 - [A copy that was never named stopped `follow` and `promote` for good](bugs/unnamed-copy-stops-follow.md)

@@ -162,3 +162,14 @@ The number of a build's rounds is bounded, but not their time, and no test force
 
 The fault check failed two of four rounds with wrong clocks, on a debug build under that load. No answer was wrong. [One](doubtful-times.md) had a failed move and a slow start, which 39 restarts of a whole
 cluster did not repeat. In the other, with seed 7, a Ceph monitor that was ten minutes ahead marked two OSDs down, and the guard kept them out until the last restart. **Neither cause is known, and neither has a script.**
+
+### Cost
+
+It was measured as above, and every answer was right. The host was busy in the second run of 5645dc8.
+
+| | 5645dc8 | b0aab5db |
+| --- | --- | --- |
+| `hot --processes 1`, commits a second | 368, 332, 414 | 375, 389, 365 |
+| `hot --processes 200` | 9,084, 7,979, 8,938 | 8,885, 8,789, 8,316 |
+| `fleet`, transactions a second | 3,932, 3,890, 3,917 | 3,879, 3,903, 3,883 |
+| its writes' p99, in ms | 16.5, 17.3, 16.5 | 16.4, 16.3, 16.5 |
