@@ -252,10 +252,11 @@ class Trial:
         self.has_heard |= has_struck and (started_over or hasattr(step, "retries"))
         if self.is_doomed and self.db.in_transaction and self.db.total_changes != changes:
             raise Broken("a write succeeded in a transaction whose commit had failed")
-        if step == "ROLLBACK TO nested" and not self.mirror.in_transaction:
-            # The error had ended the transaction. An empty one has taken its place, in which nothing may succeed.
+        ends_savepoint = step == "ROLLBACK TO nested" or step == "RELEASE nested" and self.is_doomed
+        if ends_savepoint and not self.mirror.in_transaction:
+            # The error had ended the transaction. An empty one has taken its place, in which nothing else may succeed.
             if not self.db.in_transaction:
-                raise Broken("a rollback to a savepoint succeeded, and what follows would commit by itself")
+                raise Broken(f"{step} succeeded, and what follows would commit by itself")
             self.is_doomed = True
             return True
         self.compare(step, answer)

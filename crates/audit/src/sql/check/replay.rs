@@ -17,7 +17,7 @@ use rusqlite::ffi::SQLITE_CONSTRAINT;
 
 use super::plain::{Contents, Plain};
 use crate::sql::attempt::{Attempt, Outcome};
-use crate::sql::call::{Call, Output};
+use crate::sql::call::{Call, Kind, Output};
 use crate::sql::record::{Exchange, Record};
 
 /// The table with `AUTOINCREMENT` into which only a trigger inserts.
@@ -188,7 +188,17 @@ fn run(plain: &Plain, attempt: &Attempt, leeway: Leeway) -> Result<()> {
     plain.query("BEGIN")?;
     let shows_ahead = leeway.may_be_ahead && attempt.steps().any(|step| shown_sequence(step).is_some());
     let stored = shows_ahead.then(|| plain.sequence(TRIGGERED)).transpose()?;
+    let mut lacks_savepoint = false;
     for step in attempt.steps() {
+        if step.call.kind == Kind::Savepoint && attempt.outcome() == Outcome::NotSaved {
+            let has_succeeded = step.output().is_some_and(|it| it.failure().is_none());
+            if step.call.sql.starts_with("SAVEPOINT") {
+                lacks_savepoint = !has_succeeded;
+            } else if lacks_savepoint && has_succeeded {
+                // In a transaction that has failed, `ROLLBACK TO` and an inner `RELEASE` succeed, and the commit does not.
+                continue;
+            }
+        }
         if let Some((stored, shown)) = stored.zip(shown_sequence(step)) {
             plain.raise_own_sequence(TRIGGERED, stored, shown)?;
         }
