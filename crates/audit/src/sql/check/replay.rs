@@ -190,7 +190,8 @@ fn run(plain: &Plain, attempt: &Attempt, leeway: Leeway) -> Result<()> {
     let stored = shows_ahead.then(|| plain.sequence(TRIGGERED)).transpose()?;
     let mut lacks_savepoint = false;
     for step in attempt.steps() {
-        if step.call.kind == Kind::Savepoint && attempt.outcome() == Outcome::NotSaved {
+        // That leeway is for an attempt that is not taken to have committed.
+        if step.call.kind == Kind::Savepoint && leeway.may_be_ahead {
             let has_succeeded = step.output().is_some_and(|it| it.failure().is_none());
             if step.call.sql.starts_with("SAVEPOINT") {
                 lacks_savepoint = !has_succeeded;
