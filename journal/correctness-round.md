@@ -173,3 +173,9 @@ It was measured as above, and every answer was right. The host was busy in the s
 | `hot --processes 200` | 9,084, 7,979, 8,938 | 8,885, 8,789, 8,316 |
 | `fleet`, transactions a second | 3,932, 3,890, 3,917 | 3,879, 3,903, 3,883 |
 | its writes' p99, in ms | 16.5, 17.3, 16.5 | 16.4, 16.3, 16.5 |
+
+### Runs on the last code
+
+A run of all tests on adc1e430 failed in the trials of failed requests and in the audit of SQL. Since b0aab5db an inner `RELEASE` succeeds in a failed transaction, and their models expected an error.
+They now allow that only where the transaction does not commit. An independent reader found both as strict as before. It named two places in the replay of rows that may fail for the same reason, rarely:
+a savepoint that was never made, and a write to a temporary table, each after a hidden failure.
