@@ -138,7 +138,7 @@ Eight more tried the fixes, for 10 to 20 minutes each, and made 46 finds. Half o
 
 Each of three changes in a row to the order of TypeORM's queries brought a new loss. A patch from outside can't tell whose query it has, so we expect more there.
 
-**No independent test has seen** c8fb7f6b, 6a2d9f6b, 26b4879e, 6c8c6afc, 96d7e00f or 13a2cc84. Nor were S3, Ceph or a `follow` of 5645dc8 tried with these fixes.
+A last one had under ten minutes for c8fb7f6b, 6a2d9f6b, 26b4879e, 6c8c6afc and 13a2cc84 together, and found one new false error. **None has tried** 96d7e00f, or the last change to the console's CSV. Nor were S3, Ceph or a `follow` of 5645dc8 tried with these fixes.
 
 ### The recorded checks of the promises
 
@@ -176,6 +176,18 @@ It was measured as above, and every answer was right. The host was busy in the s
 
 ### Runs on the last code
 
-A run of all tests on adc1e430 failed in the trials of failed requests and in the audit of SQL. Since b0aab5db an inner `RELEASE` succeeds in a failed transaction, and their models expected an error.
+A run of all tests on adc1e430, in a fresh clone, failed 15 of 2,496: the trials of failed requests, and the audit of SQL. Since b0aab5db an inner `RELEASE` succeeds in a failed transaction, and their models expected an error.
 They now allow that only where the transaction does not commit. An independent reader found both as strict as before. It named two places in the replay of rows that may fail for the same reason, rarely:
 a savepoint that was never made, and a write to a temporary table, each after a hidden failure.
+Neither showed in 150 more rounds on a release build. That run failed its last check, since no commit went as rows, which is so for a release build of c3eaa70e in that harness too. We did not find out why.
+
+These ran on a release build of adc1e430, after which only tests and docs have changed.
+
+| run | outcome |
+| --- | --- |
+| the recorded check of the promises | Every promise that it tested held: 149,447 commits and 391 faults, with three SQLites and an upgrade from 5645dc8. |
+| our copies of `check-features` and `check-habits` | All seven rounds held, and every planted fault was caught. |
+| `tests/programs/run` | All 12 passed. |
+| the reproductions for 5645dc8 | 125 fixed, and none shows. Three did not reach their faults: Knex's foreign keys, `schema_version`, and `failed_recovery_blocks_promotion`, whose lost name is now kept. |
+| those for 23cab19 and 9bf803e, on 6c8c6afc | All 36 and all 58 passed. |
+| those for 0f4ad6b, on 6c8c6afc | 132 fixed, `known_returning_row_is_lost` shows, and eight did not reach their faults. |

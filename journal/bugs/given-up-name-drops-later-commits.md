@@ -11,3 +11,6 @@
 **Test.** `regions/given_up_name_drops_later_commits`.
 
 **Cost.** This compares the dates of two clusters. If the old one's was ahead, a database that was given up soon after its last backup can come back live.
+
+**Open.** An independent test of this fix found that a later checkpoint with no new commit is a second history too, so `recover` fails for that database (`regions/given_up_idle_database_fails_recovery`).
+Comparing the drop with the last commit's date would cure that. We did not, since a hold or an `undrop` after the drop is no commit either, and would then be passed over in silence.
