@@ -111,6 +111,20 @@ pub fn excerpt(value: &Datum, other: Option<&Datum>, length: usize) -> String {
     format!("{}{part}{}", if start > 0 { "…" } else { "" }, if rest.next().is_some() { "…" } else { "" })
 }
 
+/// An [`excerpt`] for a terminal. Beside an `other` value, the characters that would show as nothing or pass for a space are
+/// escaped, since the two may differ only in those.
+pub fn contrast(value: &Datum, other: Option<&Datum>, length: usize) -> String {
+    // Unicode's default ignorable code points.
+    let is_ignorable = |c| {
+        matches!(c, '\u{ad}' | '\u{34f}' | '\u{115f}' | '\u{1160}' | '\u{17b4}' | '\u{17b5}' | '\u{3164}')
+            || matches!(c, '\u{180b}'..='\u{180f}' | '\u{200b}'..='\u{200f}' | '\u{2060}'..='\u{206f}')
+            || matches!(c, '\u{fe00}'..='\u{fe0f}' | '\u{feff}' | '\u{ffa0}' | '\u{e0000}'..='\u{e0fff}')
+    };
+    let is_hidden = |c: char| other.is_some() && (is_ignorable(c) || c.is_whitespace() && !c.is_ascii());
+    let shown = |c: char| if is_hidden(c) { c.escape_unicode().to_string() } else { c.into() };
+    excerpt(value, other, length).chars().map(shown).collect()
+}
+
 /// A name, quoted for SQL.
 pub fn identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))

@@ -131,13 +131,18 @@ fn it_leaves_loopback_only_with_tls() {
 
 /// Runs some steps of `console_answers.js`.
 fn browse(pagefold: &Pagefold, steps: &str) {
+    browse_pausing(pagefold, &pagefold.pid().to_string(), steps);
+}
+
+/// The same, with the ids of the processes that an outage pauses, between commas.
+fn browse_pausing(pagefold: &Pagefold, processes: &str, steps: &str) {
     let mut console = pagefold.client(binary());
     let console =
         Console::start(console.args(["console", "--listen=127.0.0.1:0"]).env("PAGEFOLD_TIMEOUT", "5s"));
     let driver = output(&mut Command::new(repository().join("scripts/install-puppeteer")));
     let mut node = pagefold.client("node");
     node.arg(repository().join("tests/tests/auditors/console_answers.js")).env("NODE_PATH", driver.trim());
-    output(node.args([&console.1, &pagefold.pid().to_string()]).args(steps.split(' ')));
+    output(node.args([&console.1, processes]).args(steps.split(' ')));
 }
 
 #[test]
@@ -174,7 +179,44 @@ fn it_tells_unusual_values_apart_and_sorts_them() {
 fn it_says_when_the_cluster_is_out_and_recovers() {
     let pagefold = Pagefold::serve();
     pagefold.open("shop").run("CREATE TABLE t(a)");
-    browse(&pagefold, "health outage");
+    browse(&pagefold, "health outage slowQueries");
+}
+
+#[test]
+fn it_keeps_the_sick_nodes_in_view_while_etcd_has_no_majority() {
+    let pagefold = Pagefold::cluster(&["--servers=1", "--packs=packs"]);
+    pagefold.open("shop").run("CREATE TABLE t(a)");
+    let members = pagefold.nodes().into_iter().filter(|node| node["role"] == "etcd");
+    let paused = Vec::from_iter(members.take(2).map(|node| node["pid"].to_string()));
+    browse_pausing(&pagefold, &paused.join(","), "lostMajority");
+}
+
+#[test]
+fn it_hides_no_row_and_no_difference() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("007").run("CREATE TABLE t(a)");
+    let db = pagefold.open("shop");
+    db.run(
+        "PRAGMA pagefold_note = 'the first'; CREATE TABLE t(id INTEGER PRIMARY KEY, v); PRAGMA pagefold_note = '';
+         INSERT INTO t(v) VALUES (0), ('ab'), ('ab'); CREATE TABLE lone(a); INSERT INTO lone VALUES (NULL), (1), (NULL)",
+    );
+    db.run(&"UPDATE t SET v = v + 1 WHERE id = 1;".repeat(210));
+    db.run("UPDATE t SET v = 'a\nb' WHERE id = 1");
+    db.run("UPDATE t SET v = 'a' || CASE id WHEN 1 THEN char(13, 10) WHEN 2 THEN char(8203) ELSE char(8238) END || 'b'");
+    for command in ["diff shop --from 215", "blame shop t 2"] {
+        assert!(run(&pagefold, command).contains(r"ab → a\u{200b}b"), "{command}");
+    }
+    browse(&pagefold, "invisible loneNulls digitsAsName part cleared");
+}
+
+#[test]
+fn it_steps_over_the_versions_that_a_recovery_has_lost() {
+    let (lost, pagefold) = (Pagefold::serve(), Pagefold::serve());
+    lost.open("old").run("CREATE TABLE t(a); INSERT INTO t VALUES (1)");
+    run(&lost, "backup --to backup");
+    run(&pagefold, &format!("recover --yes --from {}", lost.path("backup").display()));
+    pagefold.open("old").run("UPDATE t SET a = 2");
+    browse(&pagefold, "acrossLoss");
 }
 
 #[test]

@@ -4,7 +4,7 @@ const assert = require("node:assert/strict");
 const fs = require("node:fs");
 const puppeteer = require("puppeteer-core");
 
-const [url, server, ...chosen] = process.argv.slice(2);
+const [url, paused, ...chosen] = process.argv.slice(2);
 const PATIENCE_MS = 60_000;
 
 function stepsOn(page, session) {
@@ -19,15 +19,16 @@ function stepsOn(page, session) {
     await see(text);
   };
   const click = (text) => page.locator(`main :is(a, button)::-p-text(${JSON.stringify(text)})`).click();
-  const saved = async (file) => {
+  const saved = async (file, button = `main button::-p-text("Save as CSV")`) => {
     fs.rmSync(file, { force: true });
     const done = new Promise((end) => session.on("Browser.downloadProgress", ({ state }) => state !== "inProgress" && end()));
-    await click("Save as CSV");
+    await page.locator(button).click();
     return done.then(() => fs.readFileSync(file, "utf8").slice(1).split("\r\n").slice(0, -1));
   };
   const whilePaused = (work) => {
-    process.kill(Number(server), "SIGSTOP");
-    return work().finally(() => process.kill(Number(server), "SIGCONT"));
+    const signal = (name) => paused.split(",").forEach((pid) => process.kill(Number(pid), name));
+    signal("SIGSTOP");
+    return work().finally(() => signal("SIGCONT"));
   };
   const long = (end) => end + "-".repeat(900) + end;
 
@@ -131,6 +132,63 @@ function stepsOn(page, session) {
       await page.$eval("[type=search]", (filter) => filter.focus());
       await whilePaused(() => page.waitForSelector(".error"));
       await see("nodes are well");
+    },
+    async invisible() {
+      await open("db=shop&view=compare", "3 updated");
+      assert.deepEqual(await texts("td.changed"), ["a\nb → aU+000D\nb", "ab → aU+200Bb", "ab → aU+202Eb"]);
+    },
+    async loneNulls() {
+      await open("db=shop&table=lone", "rows 1 to 3");
+      assert.deepEqual(await saved("lone.csv"), ['"a"', '""', "1", '""']);
+    },
+    async digitsAsName() {
+      await open("view=databases", "The load is that of one second");
+      assert.match((await saved("databases.csv"))[1], /^"007",\d/);
+    },
+    async part() {
+      await open("db=shop&view=commits", "Choose one");
+      assert.equal((await saved("pagefold-part.csv")).length, 51);
+      await see("only the rows that are here");
+      await page.locator("[type=search]").fill("the first");
+      await see("Only these 50 rows were searched");
+      await open("db=shop&view=row&table=t&key=1", "200 changes");
+      assert.equal((await saved("pagefold-part.csv")).filter((line) => line.startsWith('"updated"')).length, 200);
+    },
+    async cleared() {
+      await open("db=shop&table=t&find=nothing", "No row matches");
+      await page.focus("[type=search]");
+      await page.keyboard.press("Escape");
+      await see("rows 1 to 3");
+    },
+    async acrossLoss() {
+      await open("db=old&at=2", "in the past");
+      await page.locator("[aria-label='Next version']").click();
+      await page.waitForFunction(`!location.hash.includes("at=2&") && !location.hash.endsWith("at=2")`);
+      await see("rows 1 to 1");
+    },
+    async slowQueries() {
+      await open("view=cluster", "Hot tables of");
+      // As if other visitors' queries had taken every place.
+      await page.setRequestInterception(true);
+      page.on("request", (request) => request.postData()?.includes('"hot"') || request.continue());
+      await see("Measuring the hot tables");
+      await see("nodes are well");
+    },
+    async lostMajority() {
+      const allWell = () => page.waitForFunction(String.raw`/\b(\d+) of \1\s+nodes are well/.test(document.body.innerText)`);
+      await open("view=cluster", "Hot tables of");
+      await allWell();
+      await whilePaused(async () => {
+        await page.waitForSelector(".badge.bad");
+        assert.match((await saved("nodes.csv", "[name=nodes] + button")).slice(0, 2).join(), /^"Health",.*,"not well",/);
+        // Longer than any question waits, so that each has been answered late at least once.
+        for (const end = Date.now() + 25_000; Date.now() < end; await new Promise((done) => setTimeout(done, 100))) {
+          const [shown] = await texts("main");
+          assert.match(shown, /not well/);
+          assert.doesNotMatch(shown, /\b(\d+) of \1\s+nodes are well/);
+        }
+      });
+      await allWell();
     },
     async outage() {
       await open("db=shop", "There are no rows");

@@ -87,7 +87,7 @@ fn with_row(change: &Change) -> Value {
 
 fn describe(change: &Change, previous: Option<&Change>) -> String {
     let Some((table, row)) = &change.row else { return "deleted".into() };
-    let show = |value, other| value::excerpt(value, other, VALUE_WIDTH);
+    let show = |value, other| value::contrast(value, other, VALUE_WIDTH);
     let cells = table.column_names().zip(&row.values);
     let Some((old_table, _)) = previous.and_then(|previous| previous.row.as_ref()) else {
         let values: Vec<_> = cells.map(|(name, value)| format!("{name} = {}", show(value, None))).collect();

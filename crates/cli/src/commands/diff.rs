@@ -143,7 +143,7 @@ fn header(table: &TableDiff) -> Vec<String> {
 }
 
 fn line(table: &TableDiff, sign: &str, change: &RowChange) -> Vec<String> {
-    let show = |value, other| value::excerpt(value, other, VALUE_WIDTH);
+    let show = |value, other| value::contrast(value, other, VALUE_WIDTH);
     let rowid = table.latest().is_keyless().then(|| table.key(change).1.iter().map(value::text).collect());
     let cells = table.cells(change).map(|values| match values {
         [Some(old), Some(new)] if old != new => {

@@ -119,10 +119,12 @@ fn moment(mut inspector: Inspector, at: At) -> anyhow::Result<Value> {
         }
         None => None,
     };
+    let lost = inspector.gaps()?.into_iter().find(|gap| gap.after == version);
     Ok(json!({
         "commit": output::commit(&inspector.commit(version)?, inspector.last_recovered()?),
         "id": info.listing.id.to_string(),
         "previous": previous,
+        "next": lost.map_or(version.next(), |gap| gap.resumes),
         "head": info.head.version.max(version),
         "oldest": info.oldest,
         "retention": output::duration(info.retention),

@@ -9,6 +9,7 @@ import { table } from "./tables.js";
 const REFRESH_MS = 2000;
 // Figures are taken down if the next ones are this late.
 const OVERDUE_MS = 5000;
+const OVERDUE = new Error("the cluster has not answered for some seconds");
 
 const databaseLink = (name) => h("a", { href: `#${new URLSearchParams({ db: name })}` }, name);
 
@@ -51,54 +52,86 @@ export function actionsCard({ entries, damaged, has_more }) {
   const losses = damaged.map((name) => h("p.error", null, `${name} is damaged, so its entries are missing here.`));
   if (!rows.length && !losses.length) return card(message("No admin has dropped, restored, forked, held or set anything."));
   const rest = has_more && h("p.quiet", null, `These are the newest ${count(rows.length)} entries. `, h("code", null, "pagefold log"), " gives them all.");
-  return card(losses, rest, table(["Time (UTC)", "Who", "Action", "Database", "Detail", "Outcome"], rows, { name: "admin-log" }));
+  return card(losses, rest, table(["Time (UTC)", "Who", "Action", "Database", "Detail", "Outcome"], rows, { name: "admin-log", rest: has_more && "The command pagefold log gives them all." }));
 }
 
 export async function clusterView(fields) {
-  const nodes = await ask("status");
-  const live = h("div", null, overview(nodes));
-  // A filter that is being typed in keeps the focus and its caret.
-  const draw = (content) => {
-    const typing = live.querySelector("input:focus");
-    live.replaceChildren(content);
-    const successor = typing && [...live.querySelectorAll("input")].find((it) => it.name === typing.name);
-    successor?.focus({ preventScroll: true });
-    successor?.setSelectionRange(typing.selectionStart, typing.selectionEnd);
+  const [health, load, busiest, hot, list] = [1, 2, 3, 4, 5].map(() => h("div"));
+  health.className = load.className = "parts";
+  let [nodes, first] = [await ask("status"), undefined];
+
+  // Each question is asked by itself, so that a slow one neither delays nor outdates the answer to another.
+  const keepAsking = (question, show, doubt) => {
+    const refresh = async () => {
+      const overdue = setTimeout(() => doubt(OVERDUE), OVERDUE_MS);
+      await question().finally(() => clearTimeout(overdue)).then(show, doubt);
+      setTimeout(() => list.isConnected && refresh(), REFRESH_MS);
+    };
+    refresh();
   };
-  const refresh = async () => {
-    const overdue = setTimeout(() => draw(failure(new Error("the cluster has not answered for some seconds"))), OVERDUE_MS);
-    const content = await measure(fields.get("hot")).catch(failure);
-    clearTimeout(overdue);
-    draw(content);
-    setTimeout(() => live.isConnected && refresh(), REFRESH_MS);
+  const showNodes = (answer) => {
+    nodes = answer;
+    draw(health, tile(`${count(nodes.filter((node) => node.healthy).length)} of ${count(nodes.length)}`, "nodes are well"));
+    draw(list, nodesCard(nodes));
   };
-  refresh();
-  return [title("Cluster", quiet("Refreshes by itself.")), live];
+  // Nothing is called well on an old answer, but what was sick stays in view.
+  const doubtNodes = (error) => {
+    const sick = nodes.filter((node) => !node.healthy);
+    draw(health, tile("?", "health of the nodes"));
+    draw(list, [failure(error), sick.length > 0 && nodesCard(sick, quiet("These were not well at the last answer."))]);
+  };
+  const askHot = () => {
+    const database = fields.get("hot") ?? first;
+    return Promise.resolve(database !== undefined && hotCard(database));
+  };
+  // These wait in line with visitors' queries, so a delay says nothing of the cluster.
+  const doubtHot = (error) => draw(hot, error === OVERDUE ? card(message("Measuring the hot tables…")) : failure(error));
+  let isHotAsked = false;
+  const showLoad = (databases) => {
+    draw(load, loadTiles(databases));
+    draw(busiest, topCard(databases));
+    first = databases[0]?.database;
+    if (!isHotAsked) keepAsking(askHot, (content) => draw(hot, content), doubtHot);
+    isHotAsked = true;
+  };
+  const doubtLoad = (error) => {
+    draw(load, loadTiles());
+    draw(busiest, failure(error));
+  };
+  showNodes(nodes);
+  draw(load, loadTiles());
+  keepAsking(() => ask("status"), showNodes, doubtNodes);
+  keepAsking(() => ask("top"), showLoad, doubtLoad);
+  return [title("Cluster", quiet("Refreshes by itself.")), h("div.tiles", null, health, load), busiest, hot, list];
 }
 
-async function measure(chosen) {
-  const [nodes, databases] = await Promise.all([ask("status"), ask("top")]);
-  const database = chosen ?? databases[0]?.database;
-  return overview(nodes, databases, database && (await hotCard(database).catch(failure)));
+// A filter that is being typed in keeps the focus and its caret.
+function draw(place, content) {
+  const typing = place.querySelector("input:focus");
+  place.replaceChildren(...h("div", null, content).childNodes);
+  const successor = typing && [...place.querySelectorAll("input")].find((it) => it.name === typing.name);
+  successor?.focus({ preventScroll: true });
+  successor?.setSelectionRange(typing.selectionStart, typing.selectionEnd);
 }
 
-function overview(nodes, databases, hot) {
+const tile = (figure, words) => h("div.card", null, h("strong", null, figure), words);
+
+function loadTiles(databases) {
+  const total = (figure) => (databases ? count(databases.reduce((sum, it) => sum + figure(it), 0)) : "…");
+  return [
+    tile(total((it) => it.commits_per_s), "commits a second"),
+    tile(total((it) => it.waits_per_s), "waits a second"),
+    tile(total(() => 1), "open databases"),
+  ];
+}
+
+function nodesCard(nodes, remark) {
   const sick = nodes.filter((node) => !node.healthy);
-  const total = (field) => databases?.reduce((sum, it) => sum + it[field], 0);
-  const tile = (figure, words) => h("div.card", null, h("strong", null, databases ? figure() : "…"), words);
   const warnings = nodes.filter((node) => node.healthy && node.name === "warning");
   const mark = (node) => (warnings.includes(node) ? badge("warn", "warning") : badge("good", "well"));
-  const nodeRows = [...new Set([...sick, ...warnings, ...nodes])].map((node) =>
+  const rows = [...new Set([...sick, ...warnings, ...nodes])].map((node) =>
     h("tr", null, slim(node.healthy ? mark(node) : badge("bad", "not well")), td(node.name), td(node.role), h("td.prose", null, node.detail)));
-  return h("div", null,
-    h("div.tiles", null,
-      h("div.card", null, h("strong", null, `${count(nodes.length - sick.length)} of ${count(nodes.length)}`), "nodes are well"),
-      tile(() => count(total("commits_per_s")), "commits a second"),
-      tile(() => count(total("waits_per_s")), "waits a second"),
-      tile(() => count(databases.length), "open databases")),
-    databases && topCard(databases),
-    hot,
-    card(row(h("h2", null, "Nodes")), table(["", "Name", "Role", "Detail"], nodeRows, lasting("nodes"))));
+  return card(row(h("h2", null, "Nodes"), remark), table(["Health", "Name", "Role", "Detail"], rows, lasting("nodes")));
 }
 
 function topCard(databases) {

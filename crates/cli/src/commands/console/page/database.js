@@ -50,7 +50,7 @@ export async function databaseView(fields) {
 
 const momentInput = (name, value) => h("input", { name, value, size: 26, required: true, placeholder: "version, or 2027-01-04T09:00:00Z" });
 
-function momentBar(database, { id, commit: { version }, previous, head }) {
+function momentBar(database, { id, commit: { version }, previous, next, head }) {
   const at = (target) => ({ at: target, older: null });
   // A form that fails would put its answer in the page's place, so the version is asked for first.
   const trouble = h("div");
@@ -65,7 +65,7 @@ function momentBar(database, { id, commit: { version }, previous, head }) {
   return row(
     form((fields) => go(at(fields.get("at").trim())), h("label", null, "Version or time", momentInput("at", version)), h("button", null, "Go")),
     button(previous !== null && at(previous), "←", "Previous version"),
-    button(version < head && at(version + 1), "→", "Next version"),
+    button(version < head && at(next), "→", "Next version"),
     button(at("now"), "Latest"),
     version < head ? badge("warn", "in the past") : badge("good", "the latest"),
     spacer(),
@@ -151,7 +151,7 @@ function sqlTab({ database, version, moment: { id }, fields }) {
   const editor = h("textarea", { name: "sql", rows: 4, spellcheck: "false", required: true, "aria-label": "SQL", placeholder: "SELECT * FROM sqlite_schema", onkeydown }, sql);
   const result = ({ columns, rows, has_more }) => card(
     row(quiet(has_more ? `The first ${plural(rows.length, "row")}. Only these are sorted and filtered here; use ORDER BY and WHERE for all.` : plural(rows.length, "row"))),
-    table(columnHeadings(columns), rows.map((cells) => h("tr", null, cells.map(cell))), { name: "rows", csv: () => run("all_rows", { database, id, version, sql }).then(csv) }));
+    table(columnHeadings(columns), rows.map((cells) => h("tr", null, cells.map(cell))), { name: "rows", rest: has_more && "WHERE reaches them all.", csv: () => run("all_rows", { database, id, version, sql }).then(csv) }));
   return [
     card(form((fields) => go({ sql: fields.get("sql") }), editor, h("button.primary", null, "Run"), quiet(`Read-only, at version ${count(version)}. Ctrl+Enter runs it too.`))),
     sql && later(run("query", { database, version, sql }).then(result)),
@@ -194,7 +194,7 @@ function changesCard({ name, remark, is_keyless, columns, rows, has_more }, only
   const rest = only ? ["More rows differ. ", h("code", null, "pagefold diff"), " gives them all."] : ["More rows differ. ", link({ table: name }, "Show more of this table")];
   return card(
     row(h("h2", null, name), tally, has_more && quiet("and more"), remark && quiet(remark)),
-    table(["Change", is_keyless && "rowid", columnHeadings(columns), ""], rows.map(line), { csv: has_more && refuseToSave }),
+    table(["Change", is_keyless && "rowid", columnHeadings(columns), ""], rows.map(line), { csv: has_more && refuseToSave, rest: has_more && "The command pagefold diff gives them all." }),
     has_more && h("p.quiet", null, rest));
 }
 
@@ -213,7 +213,8 @@ function rowTab({ database, fields, number }) {
     unsearched && h("p.message", null,
       `Versions up to ${count(unsearched.version)} were not searched, since the key of ${name} was (${unsearched.key}). `,
       link({ ...LOCAL, view: "tables", table: name, at: unsearched.version }, "Open the table as it was")),
-    table(["Change", "Version", "Time (UTC)", "Who", "Note", columnHeadings(columns)], entries.map(line)));
+    table(["Change", "Version", "Time (UTC)", "Who", "Note", columnHeadings(columns)], entries.map(line),
+      { rest: (next !== null || fields.has("older") || Boolean(unsearched)) && "The command pagefold blame gives every change." }));
   return [
     card(form(submit,
       h("label", null, "Table", h("input", { name: "table", value: name, required: true })),
@@ -226,9 +227,9 @@ function rowTab({ database, fields, number }) {
   ];
 }
 
-const commitCell = (version) => h("td.slim", { "data-value": version }, link({ ...LOCAL, view: "compare", at: version }, count(version)));
+const commitCell = (version) => h("td.slim.version", { "data-value": version }, link({ ...LOCAL, view: "compare", at: version }, count(version)));
 
-function commitsTab({ database, version, fields, number }) {
+function commitsTab({ database, version, moment: { head }, fields, number }) {
   const line = (it) =>
     h("tr", null, commitCell(it.version), slim(time(it.time)), td(subject(it)), td(orDash(it.note)), numeric(it.pages_changed),
       h("td.slim", { "data-value": it.digest }, it.digest ? h("code", { title: it.digest }, `${it.digest.slice(0, 16)}…`) : orDash(null)));
@@ -239,7 +240,8 @@ function commitsTab({ database, version, fields, number }) {
       fields.has("older") && button({ older: null }, "Newest"),
       button(commits.length > COMMITS_ON_A_PAGE && { older: commits.at(-1).version }, "Older")),
     commits.length
-      ? table(["Version", "Time (UTC)", "Who", "Note", "#Pages", "Digest"], commits.slice(0, COMMITS_ON_A_PAGE).flatMap(lines))
+      ? table(["Version", "Time (UTC)", "Who", "Note", "#Pages", "Digest"], commits.slice(0, COMMITS_ON_A_PAGE).flatMap(lines),
+        { rest: (commits.length > COMMITS_ON_A_PAGE || commits[0].version < head) && "The command pagefold log gives every commit." })
       : message("Nothing has been committed yet."));
   return later(ask("commits", { database, newest: number("older") ?? version }).then(result));
 }

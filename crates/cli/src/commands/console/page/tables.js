@@ -19,6 +19,7 @@ const collator = new Intl.Collator("en", { numeric: true });
  * @property {string} [name] That of the saved file.
  * @property {(view: View) => void} [onview] Is told of each change.
  * @property {boolean} [isPart] Whether these are only some of the rows. Then `onview` must fetch the right ones.
+ * @property {string | false} [rest] Where to find the other rows, if there are some that the filter can't reach.
  * @property {() => Promise<string>} [csv] Gives all the rows with their whole values. Otherwise those here are saved.
  */
 
@@ -28,13 +29,14 @@ const collator = new Intl.Collator("en", { numeric: true });
  * @param {HTMLTableRowElement[]} rows
  * @param {Options} [options]
  */
-export function table(headings, rows, { name = "pagefold", isPart = false, rowsAtFirst = 200, ...options } = {}) {
+export function table(headings, rows, { name = "pagefold", isPart = false, rest = false, rowsAtFirst = 200, ...options } = {}) {
   /** @type {View} */
   const view = { sort: 0, find: "", ...options.view };
   const labels = headings.flat(2).filter((it) => it !== false);
   const heads = labels.map(heading);
   const named = labels.flatMap((label, at) => (label === "" ? [] : [at]));
   const [body, foot, trouble] = ["tbody", "div", "div"].map((tag) => h(tag, null));
+  const savesPart = rest && !options.csv;
 
   const draw = (most = rowsAtFirst) => {
     const shown = isPart ? rows : arrange(rows, named, view);
@@ -42,7 +44,8 @@ export function table(headings, rows, { name = "pagefold", isPart = false, rowsA
     named.forEach((column, at) => (heads[column].ariaSort = view.sort === at + 1 ? "ascending" : view.sort === -at - 1 ? "descending" : null));
     const more = h("button", { onclick: () => draw(most * 4) }, "Show more");
     if (shown.length > most) foot.replaceChildren(h("div.row.padded", null, quiet(`${count(most)} of ${count(shown.length)}`), spacer(), more));
-    else foot.replaceChildren(shown.length || !view.find ? "" : message("No row matches."));
+    else foot.replaceChildren(shown.length || !view.find ? "" : message(rest ? "None of these rows matches." : "No row matches."));
+    if (rest && view.find) foot.append(message(`Only these ${count(rows.length)} rows were searched. ${rest}`));
   };
   /** @param {Partial<View>} change */
   const show = (change) => {
@@ -60,14 +63,16 @@ export function table(headings, rows, { name = "pagefold", isPart = false, rowsA
     const text = options.csv ? await options.csv() : asCsv(heads, named, arrange(rows, named, view));
     // The mark has spreadsheets read it as UTF-8.
     const href = URL.createObjectURL(new Blob(["\ufeff", text], { type: "text/csv" }));
-    h("a", { href, download: `${name}.csv` }).click();
+    h("a", { href, download: `${name}${savesPart ? "-part" : ""}.csv` }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
-    trouble.replaceChildren();
+    trouble.replaceChildren(savesPart ? message(`The file has only the rows that are here. ${rest}`) : "");
   };
 
   const placeholder = isPart ? "Filter all rows, and press Enter" : "Filter";
   const filter = h("input.wide", { type: "search", name, placeholder, "aria-label": "Filter", value: view.find });
   filter.addEventListener(isPart ? "change" : "input", () => show({ find: filter.value }));
+  // The button that clears the field is no "change".
+  filter.addEventListener("search", () => isPart && !filter.value && view.find && show({ find: "" }));
   const saver = h("button", { onclick: () => save().catch((error) => trouble.replaceChildren(failure(error))) }, "Save as CSV");
   draw();
   return h("div", null, h("div.row.tools", null, filter, saver), trouble, h("div.scroll", null, h("table", null, h("thead", null, h("tr", null, heads)), body)), foot);
@@ -125,7 +130,7 @@ function asCsv(heads, named, rows) {
    */
   const saved = (cell) => {
     const text = cell?.querySelector(":scope > .absent:only-child") ? "" : valueOf(cell);
-    return contentOf(cell) ?? [!text ? "null" : isNumber(text) && !cell?.querySelector("bdi") ? "number" : "text", text];
+    return contentOf(cell) ?? [!text ? "null" : isNumber(text) && cell?.matches(".number, .version") ? "number" : "text", text];
   };
   /** @type {import("./values.js").Content[]} */
   const header = named.map((at) => ["text", heads[at].textContent ?? ""]);

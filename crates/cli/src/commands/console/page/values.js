@@ -28,16 +28,28 @@ export const literal = (text) => `'${text.replaceAll("'", "''")}'`;
 const shown = (kind, text) => (kind === "text" && /^(|NULL|-?inf|-?[\d.]+(e-?\d+)?|x?'.*')$|^\s|\s$/s.test(text) ? literal(text) : text);
 
 /**
+ * Characters that would show as nothing, pass for a space or reorder the line become their codes, in a box. Those that
+ * ordinary writing needs, such as an emoji's joiners, do so only in a value that has changed.
+ * @param {string} text
+ * @param {boolean} isChanged
+ */
+function revealed(text, isChanged) {
+  const hidden = isChanged ? /((?![ \n])[\p{Cc}\p{Z}\p{DI}])/u : /((?![\t\r\n])[\p{Cc}\p{Bidi_C}\u200b\ufeff])/u;
+  const code = (/** @type {string} */ part) => `U+${part.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}`;
+  return text.split(hidden).map((part, at) => (at % 2 ? h("span.invisible", null, code(part)) : part));
+}
+
+/**
  * @param {Content} content
  * @param {boolean} isChanged
  */
 function value([kind, text, whole], isChanged = false) {
   const isUnfolded = isChanged && typeof whole === "string" && whole.length <= LONGEST_UNFOLDED;
-  const element = h(`span.value.${kind}`, null, shown(kind, isUnfolded ? whole : text));
+  const element = h(`span.value.${kind}`, null, revealed(shown(kind, isUnfolded ? whole : text), isChanged));
   if (whole === undefined || isUnfolded) return element;
   if (whole === null) return [quiet("(too long to show whole) "), element];
   const onclick = () => {
-    element.textContent = shown(kind, whole);
+    element.replaceChildren(...revealed(shown(kind, whole), isChanged));
     element.classList.add("unfolded");
     unfolder.remove();
   };
@@ -74,5 +86,6 @@ export function csv(lines) {
     if (whole === null) throw new Error("some values are too long to save here; use the command line");
     return kind === "null" ? "" : kind !== "text" ? whole : `"${whole.replace(/^(\s*[=+\-@]|[\t\r'])/, "'$&").replaceAll('"', '""')}"`;
   };
-  return lines.map((line) => `${line.map(field).join(",")}\r\n`).join("");
+  // Readers pass over an empty line, so a lone null is written as `pagefold query --csv` writes it.
+  return lines.map((line) => `${line.map(field).join(",") || '""'}\r\n`).join("");
 }
