@@ -1,7 +1,9 @@
 #!/usr/bin/python3
-"""A row that a lone INSERT has given is lost if its process is frozen before the statement ends.
+"""A limit: a row that a lone INSERT has given is not saved if its process is frozen before the statement ends, and another
+writes.
 
-Cause: SQLite commits only as the statement ends, and a frozen process loses its lock.
+SQLite commits only as the statement ends, and a frozen process loses its lock. As promise 8 says, the connection's next use
+must then fail, the one after that must work, and the other writer's row must stay.
 """
 
 import signal
@@ -9,8 +11,14 @@ import signal
 from lib import elsewhere, need, python, serve, verdict
 
 PROGRAM = """
-cursor = connect('shop').execute("INSERT INTO t(who) VALUES ('mine'), ('mine') RETURNING id")
+db = connect('shop')
+cursor = db.execute("INSERT INTO t(who) VALUES ('mine'), ('mine') RETURNING id")
 print(*cursor.fetchone(), flush=True), input(), cursor.close()
+for _ in range(2):
+    try:
+        print(db.execute('SELECT who FROM t').fetchall())
+    except sqlite3.Error:
+        print('failed')
 """
 serve()
 elsewhere("shop", "CREATE TABLE t(id INTEGER PRIMARY KEY, who)")
@@ -19,5 +27,5 @@ need(app.stdout.readline() == "1\n", "no row")
 app.send_signal(signal.SIGSTOP)
 elsewhere("shop", "INSERT INTO t(who) VALUES ('theirs')")
 app.send_signal(signal.SIGCONT)
-app.communicate("\n", timeout=60)
-verdict(app.returncode == 0 and not elsewhere("shop", "SELECT id FROM t WHERE who = 'mine'"), "the row is lost")
+uses = app.communicate("\n", timeout=60)[0].splitlines()
+verdict(uses != ["failed", "[('theirs',)]"], f"the next two uses gave {uses}")

@@ -1,18 +1,27 @@
 #!/usr/bin/python3
-"""Without our Python package, a loop that writes outside a transaction as it reads a cursor is left half done once another
-changes a page that it has used.
+"""A limit: a loop that writes outside a transaction as it reads a cursor is busy once another has changed a page that it has
+used.
 
-Cause: the cursor keeps the connection on its snapshot. See journal/bugs/save-inside-iterator.md.
-The control fetches its rows first.
+The cursor keeps the connection on its snapshot. A local file in WAL mode must give the very same outcomes and rows.
 """
 
-from lib import CONTROL, attempt, connect, failed, serve, verdict
+import sqlite3
+
+from lib import TMP, attempt, connect, failed, need, serve, verdict
+
+
+def loop(db, rival):
+    db.executescript("PRAGMA journal_mode = WAL; CREATE TABLE invoice(is_sent); INSERT INTO invoice VALUES (0), (0), (0), (0)")
+    got = []
+    for row in db.execute("SELECT rowid FROM invoice"):
+        outcome = attempt(db, "UPDATE invoice SET is_sent = 1 WHERE rowid = ?", row)
+        got.append("busy" if failed(outcome) and outcome.startswith("SQLITE_BUSY") else outcome)
+        rival.execute("INSERT INTO invoice VALUES (0)")
+    return got, rival.execute("SELECT is_sent FROM invoice").fetchall()
+
 
 serve()
-db, rival = connect("shop"), connect("shop")
-db.executescript("CREATE TABLE invoice(is_sent); INSERT INTO invoice VALUES (0), (0), (0), (0)")
-rows, got = db.execute("SELECT rowid FROM invoice"), []
-for row in list(rows) if CONTROL else rows:
-    got.append(attempt(db, "UPDATE invoice SET is_sent = 1 WHERE rowid = ?", row))
-    rival.execute("INSERT INTO invoice VALUES (0)")
-verdict(any(map(failed, got)), f"the writes gave {got}")
+control = loop(*(sqlite3.connect(TMP + "/shop.db", isolation_level=None) for _ in range(2)))
+need("busy" in control[0], "the local file was never busy")
+ours = loop(connect("shop"), connect("shop"))
+verdict(ours != control, f"Pagefold gave {ours}, and a local file {control}")

@@ -1,20 +1,31 @@
 #!/usr/bin/python3
-"""On a connection that has asked for `data_version`, a loop's write is busy for a page that only an earlier search has read.
+"""A limit: on a connection that has asked for `data_version`, a loop's write is busy for a page that only an earlier search
+has read.
 
-Cause: FTS5 forgets the index's structure only when that number changes, which this application would take for a commit.
-The control does not ask.
+FTS5 forgets the index's structure only when that number changes, which this application would take for a commit. A local
+file in WAL mode must give the very same outcomes and rows.
 """
 
-from lib import CONTROL, attempt, connect, failed, serve, verdict
+import sqlite3
+
+from lib import TMP, attempt, connect, failed, need, serve, verdict
+
+
+def loop(db, other):
+    db.executescript("PRAGMA journal_mode = WAL; CREATE TABLE t(n); CREATE TABLE u(n); INSERT INTO t VALUES (1), (2), (3), (4)")
+    db.executescript("CREATE VIRTUAL TABLE v USING fts5(a); INSERT INTO v VALUES ('word')")
+    db.execute("PRAGMA data_version").fetchall()
+    db.execute("SELECT * FROM v('word')").fetchall()
+    got = []
+    for row in db.execute("SELECT n FROM t"):
+        outcome = attempt(db, "INSERT INTO u VALUES (?)", row)
+        got.append("busy" if failed(outcome) and outcome.startswith("SQLITE_BUSY") else outcome)
+        other.execute("INSERT INTO v VALUES ('word')")
+    return got, other.execute("SELECT n FROM u").fetchall()
+
 
 serve()
-db, other = connect("db"), connect("db")
-db.executescript("CREATE TABLE t(n); CREATE TABLE u(n); INSERT INTO t VALUES (1), (2), (3), (4)")
-db.executescript("CREATE VIRTUAL TABLE v USING fts5(a); INSERT INTO v VALUES ('word')")
-CONTROL or db.execute("PRAGMA data_version").fetchall()
-db.execute("SELECT * FROM v('word')").fetchall()
-got = []
-for row in db.execute("SELECT n FROM t"):
-    got.append(attempt(db, "INSERT INTO u VALUES (?)", row))
-    other.execute("INSERT INTO v VALUES ('word')")
-verdict(any(map(failed, got)), f"the statements gave {got}")
+control = loop(*(sqlite3.connect(TMP + "/db.db", isolation_level=None) for _ in range(2)))
+need("busy" in control[0], "the local file was never busy")
+ours = loop(connect("db"), connect("db"))
+verdict(ours != control, f"Pagefold gave {ours}, and a local file {control}")

@@ -1,16 +1,20 @@
 #!/usr/bin/python3
-"""A job outside `pagefold run` writes a local file in the place of one that a `*` matches, and succeeds.
+"""A limit: a job outside `pagefold run` writes a local file in the place of one that a `*` matches.
 
-The control names the file in full. Cause: none of our code runs in that job, and a `*` matches more names than can be barred.
+None of our code runs in that job, and a `*` matches more names than can be barred. The next open under `run` must fail, and
+leave the job's rows in the file. A file that is named in full must be barred to the job.
 """
 from lib import TMP, call, must, need, serve, under_run, verdict
 
 
 def job_succeeds(files: str, file: str) -> bool:
     must(call([*under_run(files), "true"], cwd=TMP))
-    return call(["sqlite3", file, "CREATE TABLE t(n)"], cwd=TMP).returncode == 0
+    return call(["sqlite3", file, "CREATE TABLE t AS SELECT 'kept'"], cwd=TMP).returncode == 0
 
 
 serve()
-need(not job_succeeds("ann.db=t/ann", "ann.db"), "the control failed")
-verdict(job_succeeds("*.db=t/*", "bob.db"), "the job wrote a local file")
+is_barred = not job_succeeds("ann.db=t/ann", "ann.db")
+need(job_succeeds("*.db=t/*", "bob.db"), "the job wrote no file")
+later = call([*under_run("*.db=t/*"), "sqlite3", "-bail", "bob.db", "CREATE TABLE u(n)"], cwd=TMP)
+left = call(["sqlite3", "bob.db", "SELECT * FROM t"], cwd=TMP).stdout.strip()
+verdict(not is_barred or later.returncode == 0 or left != "kept", f"barred: {is_barred}; {later.stderr!r}; left: {left!r}")

@@ -1,24 +1,43 @@
 #!/usr/bin/python3
-"""A function that is declared repeatable pops its input. Its repeat saves without it, and succeeds. The control has no conflict.
+"""A limit: a function that is declared repeatable pops its input, so its repeat saves without it.
 
-Cause: nothing checks the declaration, and only the database is rolled back.
+Nothing checks the declaration, and only the database is rolled back. A retry loop on a local file must save the very same.
 """
 
-from lib import CONTROL, must, need, py, shop, verdict
+from lib import must, need, py, shop, verdict
 
 PROGRAM = """
-    db, calls, order = pagefold.connect('shop'), [], {'guest': 'ann'}
-    def book():
-        db.execute('INSERT INTO log VALUES (?)', [order.pop('guest', '')])
-        [(n,)] = db.execute('SELECT n FROM stock'); db.execute('UPDATE stock SET n = ?', [n - 1])
-        calls or CONTROL or rival('UPDATE stock SET n = 50')
-        calls.append(1)
+    import sqlite3, tempfile
+    def booking(db, other):
+        calls, order = [], {'guest': 'ann'}
+        def book():
+            guest = order.pop('guest', '')
+            [(n,)] = db.execute('SELECT n FROM stock')
+            calls or other('UPDATE stock SET n = 50')
+            calls.append(1)
+            db.execute('UPDATE stock SET n = ?', [n - 1]); db.execute('INSERT INTO log VALUES (?)', [guest])
+        return book, lambda: print(len(calls), db.execute('SELECT * FROM log, stock').fetchall())
+
+    with tempfile.TemporaryDirectory() as folder:
+        local, other = (sqlite3.connect(folder + '/shop', isolation_level=None) for _ in range(2))
+        local.executescript('PRAGMA journal_mode = WAL; CREATE TABLE stock(id, n); CREATE TABLE log(line)')
+        local.execute('INSERT INTO stock VALUES (1, 100)')
+        book, report = booking(local, other.execute)
+        while True:
+            try:
+                local.execute('BEGIN'), book(), local.execute('COMMIT')
+                break
+            except sqlite3.OperationalError:
+                local.execute('ROLLBACK')
+        report()
+
+    db = pagefold.connect('shop')
+    book, report = booking(db, rival)
     pagefold.transaction(db, book, repeatable=True)
-    print(len(calls))
+    report()
 """
 
-db = shop()
-calls = must(py(PROGRAM))
-need(CONTROL or calls != "1", "there was no repeat")
-rows = db.execute("SELECT * FROM log").fetchall()
-verdict(rows != [("ann",)], f"saved: {rows}")
+shop()
+control, ours = must(py(PROGRAM)).splitlines()
+need(control.startswith("2 "), "the local file had no repeat")
+verdict(ours != control, f"Pagefold's calls and rows are {ours}, and a local file's {control}")
