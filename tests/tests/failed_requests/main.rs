@@ -1,85 +1,82 @@
 //! A failed request never causes a wrong answer or a silent loss, wherever in a transaction it comes.
 //!
 //! `trial.py` says how that is checked. It is Python, so that the same trials run on the oldest SQLite that
-//! Pagefold supports, which is Debian 12's, and on the newest, which is built here from rusqlite's copy.
+//! Pagefold supports, which is Debian 12's, and on the newest, which is built from rusqlite's copy.
 //! `cases.py` has what a trial can't stage, such as two failures in a row, and runs in the same ways.
 //! So does `refusals.py`, which is about what the application does next.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::LazyLock;
 
 use pagefold_tests::{Pagefold, Ports, extension, output, repository};
 
-/// A folder with the newest SQLite in it, under the name by which Python asks for the system's.
-static NEWEST_SQLITE: LazyLock<PathBuf> = LazyLock::new(|| build_sqlite(&[]));
-
-fn build_sqlite(options: &[&str]) -> PathBuf {
-    let source = bundled_sqlite();
-    let folder =
-        Path::new(env!("CARGO_TARGET_TMPDIR")).join(source.file_name().unwrap()).join(options.concat());
-    let (library, unfinished) = (folder.join("libsqlite3.so.0"), folder.join("unfinished"));
-    fs::create_dir_all(&folder).unwrap();
-    // Each test is a process, and one of them compiles for all.
-    let lock = File::create(folder.join("lock")).unwrap();
-    lock.lock().unwrap();
-    if !library.exists() {
-        let mut compiler = Command::new("cc");
-        compiler.args(["FTS4", "FTS5", "RTREE"].map(|module| format!("-DSQLITE_ENABLE_{module}")));
-        compiler.args(options).args(["-shared", "-fPIC"]).arg(source.join("sqlite3/sqlite3.c"));
-        output(compiler.arg("-lm").arg("-o").arg(&unfinished));
-        fs::rename(unfinished, library).unwrap();
-    }
-    folder
+#[derive(Clone, Copy)]
+enum Sqlite {
+    System,
+    /// An argument of `scripts/build-sqlite`.
+    Built(&'static str),
 }
 
-/// The folder of the crate that has SQLite's source.
-fn bundled_sqlite() -> PathBuf {
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["metadata", "--format-version=1", "--filter-platform=host-tuple"]).current_dir(repository());
-    let metadata: serde_json::Value = output(&mut cargo).parse().unwrap();
-    let mut packages = metadata["packages"].as_array().unwrap().iter();
-    let package = packages.find(|package| package["name"] == "libsqlite3-sys").unwrap();
-    Path::new(package["manifest_path"].as_str().unwrap()).parent().unwrap().into()
+/// Validation by rows makes other requests, and SQLite's cache is emptied between statements.
+#[derive(Clone, Copy)]
+enum Validation {
+    Pages,
+    Rows,
 }
 
-fn run_in_every_way(program: &str, scenario: &str) {
-    run_on([None, Some(&*NEWEST_SQLITE)], program, scenario);
-}
-
-/// `None` stands for the system's SQLite.
-fn run_on<const N: usize>(libraries: [Option<&PathBuf>; N], program: &str, scenario: &str) {
-    // Validation by rows makes other requests, and SQLite's cache is emptied between statements.
-    let ways = libraries.map(|library| [(library, None), (library, Some("--force-rows"))]);
-    let try_way = |(library, option): (Option<&PathBuf>, Option<&str>)| {
-        // One claim for both, since `cargo test` may run every way of every test at once.
-        let ports = Ports::claim();
-        let proxy = ports.first + 1;
-        let address = format!("127.0.0.1:{proxy}");
-        let arguments = [&["--advertise", &address], option.as_slice()].concat();
-        let pagefold = Pagefold::serve_in_memory(ports, &arguments);
-        let mut python = pagefold.client("/usr/bin/python3");
-        python.arg("-B").arg(repository().join("tests/tests/failed_requests").join(program)).arg(extension());
-        python.args([proxy, pagefold.port()].map(|port| port.to_string())).arg(scenario);
-        let told = output(python.envs(library.map(|folder| ("LD_LIBRARY_PATH", folder))));
-        print!("With the server's option {option:?}: {told}");
-    };
-    std::thread::scope(|scope| {
-        for way in ways.into_iter().flatten() {
-            let thread = std::thread::Builder::new().name(format!("{scenario} with {way:?}"));
-            thread.spawn_scoped(scope, move || try_way(way)).unwrap();
+fn run(sqlite: Sqlite, validation: Validation, program: &str, scenario: &str) {
+    // The folder has the library under the name by which Python asks for the system's.
+    let folder = match sqlite {
+        Sqlite::System => None,
+        Sqlite::Built(name) => {
+            Some(output(Command::new(repository().join("scripts/build-sqlite")).arg(name)))
         }
-    });
+    };
+    let option = matches!(validation, Validation::Rows).then_some("--force-rows");
+    // One claim for both, since `cargo test` may run many tests at once.
+    let ports = Ports::claim();
+    let proxy = ports.first + 1;
+    let address = format!("127.0.0.1:{proxy}");
+    let arguments = [&["--advertise", &address], option.as_slice()].concat();
+    let pagefold = Pagefold::serve_in_memory(ports, &arguments);
+    let mut python = pagefold.client("/usr/bin/python3");
+    python.arg("-B").arg(repository().join("tests/tests/failed_requests").join(program)).arg(extension());
+    python.args([proxy, pagefold.port()].map(|port| port.to_string())).arg(scenario);
+    print!("{}", output(python.envs(folder.as_ref().map(|folder| ("LD_LIBRARY_PATH", folder.trim())))));
+}
+
+/// A module with a test for each of the four ways.
+macro_rules! in_every_way {
+    ($test:ident, $program:expr, $scenario:expr) => {
+        mod $test {
+            use crate::{Sqlite, Validation, run};
+
+            #[test]
+            fn oldest_by_pages() {
+                run(Sqlite::System, Validation::Pages, $program, $scenario);
+            }
+
+            #[test]
+            fn oldest_by_rows() {
+                run(Sqlite::System, Validation::Rows, $program, $scenario);
+            }
+
+            #[test]
+            fn newest_by_pages() {
+                run(Sqlite::Built("bundled"), Validation::Pages, $program, $scenario);
+            }
+
+            #[test]
+            fn newest_by_rows() {
+                run(Sqlite::Built("bundled"), Validation::Rows, $program, $scenario);
+            }
+        }
+    };
 }
 
 macro_rules! scenarios {
-    ($($test:ident: $scenario:literal,)*) => {$(
-        #[test]
-        fn $test() {
-            run_in_every_way("trial.py", $scenario);
-        }
-    )*};
+    ($($test:ident: $scenario:literal,)*) => {mod trials {$(
+        in_every_way!($test, "trial.py", $scenario);
+    )*}};
 }
 
 scenarios! {
@@ -101,10 +98,7 @@ scenarios! {
 
 macro_rules! cases {
     ($program:ident: $($test:ident,)*) => {mod $program {$(
-        #[test]
-        fn $test() {
-            super::run_in_every_way(concat!(stringify!($program), ".py"), stringify!($test));
-        }
+        in_every_way!($test, concat!(stringify!($program), ".py"), stringify!($test));
     )*}};
 }
 
@@ -237,13 +231,14 @@ cases! {
 #[test]
 fn a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions() {
     let case = "a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions";
-    let library = build_sqlite(&["-DSQLITE_DEBUG"]);
     for case in [
         case,
         "a_commit_of_two_files_is_busy_though_pages_were_written_before_the_second_joined",
         "a_lost_commit_behind_a_database_in_memory_can_be_repeated",
         "a_commit_with_no_super_journal_is_not_saved_by_half",
     ] {
-        run_on([Some(&library)], "refusals.py", case);
+        for validation in [Validation::Pages, Validation::Rows] {
+            run(Sqlite::Built("bundled-debug"), validation, "refusals.py", case);
+        }
     }
 }
