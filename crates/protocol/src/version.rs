@@ -1,7 +1,7 @@
 //! The protocol's versions, and which messages each has.
 //!
 //! A message is never changed, and a new variant goes at the end of its enum. The lists here name what is new in versions
-//! 5 and 6, and all else counts as version 4. `tests/samples.rs` fails for a new variant that is not listed.
+//! 5 to 7, and all else counts as version 4. `tests/samples.rs` fails for a new variant that is not listed.
 
 use std::borrow::Borrow;
 
@@ -27,10 +27,12 @@ impl ProtocolVersion {
     pub const V5: Self = Self(5);
     /// The first version that works with two before it.
     pub const V6: Self = Self(6);
+    /// The first version that works with none before 6.
+    pub const V7: Self = Self(7);
     /// The oldest whose programs this release works with. The data of every version opens.
     pub const OLDEST: Self = Self::V4;
     /// This release's.
-    pub const CURRENT: Self = Self::V6;
+    pub const CURRENT: Self = Self::V7;
 }
 
 impl std::fmt::Display for ProtocolVersion {

@@ -7,8 +7,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error, StrDeserializer};
 
-const VERSIONS: [ProtocolVersion; 5] =
-    [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4, ProtocolVersion::V5, ProtocolVersion::V6];
+const VERSIONS: [ProtocolVersion; 6] = [
+    ProtocolVersion::V2,
+    ProtocolVersion::V3,
+    ProtocolVersion::V4,
+    ProtocolVersion::V5,
+    ProtocolVersion::V6,
+    ProtocolVersion::V7,
+];
 
 fn frames<T: Serialize + DeserializeOwned>(version: u8, kind: &str) -> Vec<T> {
     let decode = |bytes: &[u8]| {
@@ -48,42 +54,58 @@ fn variants_after<T: DeserializeOwned>(last: &str) -> Vec<String> {
 
 /// The tests above then see to it that `version.rs` lists it.
 #[test]
-fn every_variant_that_version_4_lacks_has_a_sample() {
-    let of = |version| ["request", "response"].map(|kind| pagefold_samples::text(version, kind)).concat();
-    let samples = of(5) + &of(6);
+fn every_variant_that_version_6_lacks_has_a_sample() {
+    let samples = ["request", "response"].map(|kind| pagefold_samples::text(7, kind)).concat();
     let new = [
-        variants_after::<Request>("Noted"),
-        variants_after::<Answer>("Admin"),
-        variants_after::<Refusal>("Damaged"),
+        variants_after::<Request>("Counted"),
+        variants_after::<Answer>("Stopwatch"),
+        variants_after::<Refusal>("ReadOnly"),
+        variants_after::<Crowding>("Log"),
         variants_after::<At>("Version"),
-        variants_after::<Setting>("Ids"),
-        variants_after::<Ids>("Declared"),
+        variants_after::<Setting>("SecureDelete"),
+        variants_after::<Ids>("Ordered"),
         variants_after::<Validation>("Columns"),
-        variants_after::<transaction::Request>("ReclaimLock"),
-        variants_after::<transaction::Answer>("Reserved"),
+        variants_after::<transaction::Request>("CommitBy"),
+        variants_after::<transaction::Answer>("Expired"),
         variants_after::<transaction::AbortReason>("WrongIds"),
         variants_after::<transaction::Want>("Protection"),
-        variants_after::<rows::AllocationKind>("Loose"),
+        variants_after::<transaction::HeldLock>("Nothing"),
+        variants_after::<protection::Indexing>("Finishing"),
+        variants_after::<conditions::Base>("InUse"),
+        variants_after::<identity::Comparison>("Diverged"),
+        variants_after::<rows::AllocationKind>("Ordered"),
         variants_after::<rows::LockMode>("Speculative"),
-        variants_after::<rows::MaxRowid>("Hidden"),
+        variants_after::<rows::MaxRowid>("AtMost"),
         variants_after::<tree::Action>("Merge"),
         variants_after::<tree::Projection>("Columns"),
-        variants_after::<admin::Cluster>("DigestActionLog"),
-        variants_after::<admin::Manage>("VerifyIndexes"),
-        variants_after::<admin::Answer>("Digest"),
+        variants_after::<admin::Cluster>("AnnounceCopy"),
+        variants_after::<admin::Manage>("Region"),
+        variants_after::<admin::Answer>("Present"),
         variants_after::<admin::Destination>("Candidate"),
         variants_after::<audit::Inquiry>("Gaps"),
         variants_after::<audit::Finding>("Gaps"),
         variants_after::<audit::LogPart>("Damaged"),
         variants_after::<audit::Outcome>("Refused"),
-        variants_after::<recovery::Dropped>("Forget"),
-        variants_after::<recovery::Request>("Mend"),
-        variants_after::<recovery::Answer>("Time"),
+        variants_after::<audit::Bookmark>("Archived"),
+        variants_after::<feed::Start>("After"),
+        variants_after::<feed::Break>("Replaced"),
+        variants_after::<feed::Touched>("Sent"),
+        variants_after::<feed::Content>("Delta"),
+        variants_after::<storage::Request>("ForgetStoppedServers"),
+        variants_after::<storage::Retirement>("Reopen"),
+        variants_after::<region::Request>("FreeLost"),
+        variants_after::<region::Answer>("Promoted"),
+        variants_after::<region::Change>("ForgetFollower"),
+        variants_after::<region::Step>("Fork"),
+        variants_after::<region::Promotion>("Partial"),
+        variants_after::<recovery::Dropped>("Clear"),
+        variants_after::<recovery::Request>("IsExpected"),
+        variants_after::<recovery::Answer>("Expected"),
         variants_after::<recovery::State>("Recovering"),
         variants_after::<recovery::Condition>("Destroyed"),
     ];
     for variant in new.concat() {
-        assert!(samples.contains(&format!("\"{variant}\"")), "crates/samples/version-6 has no {variant}");
+        assert!(samples.contains(&format!("\"{variant}\"")), "crates/samples/version-7 has no {variant}");
     }
 }
 
@@ -97,5 +119,5 @@ fn every_refusal_can_be_told_to_an_old_client() {
 
 #[test]
 fn the_greeting_keeps_its_bytes() {
-    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x06");
+    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x07");
 }
