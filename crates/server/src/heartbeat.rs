@@ -163,7 +163,7 @@ impl Heartbeat {
         let worked = worked.div_duration_f32(period);
         let bytes: u64 = entries.iter().map(|entry| entry.tracker.lock().new_bytes(&entry.owner)).sum();
         let traffic = bytes as f32 / period.as_secs_f32();
-        let overhead = usage.map_or(1.0, |usage| usage.overhead(worked, traffic));
+        let overhead = usage.map_or(1.0, |usage| self.assessment.lock().0.overhead(usage, worked, traffic));
         let was_late = self.groups.conditions().lag.take_punctual_time() < period * 2 / 3;
         let (before, after) = {
             let (assessor, headroom) = &mut *self.assessment.lock();

@@ -1,12 +1,14 @@
 //! A supervisor restarts a server that has hung, and no other.
 
 use std::fs;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
 use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use pagefold_store::etcd::MemberClient;
 use pagefold_store::{CommitStore, Etcd};
 use pagefold_tests::{Pagefold, Sql, binary, connect};
 use rustix::process::{Pid, Signal, kill_process};
@@ -123,4 +125,38 @@ fn a_supervisor_revokes_the_lease_of_a_server_that_has_ended_and_not_that_of_a_p
     eventually("one was left", || leases().is_ok_and(|count| count == 1));
     signal(&servers[..1], Signal::KILL);
     eventually("none was left", || leases().is_ok_and(|count| count == 0));
+}
+
+#[test]
+fn a_leader_whose_disk_is_slow_hands_over() {
+    // The disk under the other tests may be slow for all three.
+    if pagefold_tests::is_rerun_with("TMPDIR", "/dev/shm") {
+        return;
+    }
+    let (cluster, runtime) = (cluster("1"), tokio::runtime::Runtime::new().unwrap());
+    let db = cluster.open("shop");
+    db.run("CREATE TABLE t(a)");
+    let members = Vec::from_iter(cluster.nodes().into_iter().filter(|node| node["role"] == "etcd"));
+    let leads = |member: &serde_json::Value| {
+        let url = format!("http://{}", member["address"].as_str().unwrap());
+        runtime.block_on(async { MemberClient::new(&url, &Default::default())?.leads().await })
+    };
+    let mut slow = None;
+    eventually("one led", || {
+        slow = members.iter().find(|member| leads(member).unwrap_or(false));
+        slow.is_some()
+    });
+    let (slow, delay) = (slow.unwrap(), "--inject=fsync,fdatasync:delay_enter=80ms");
+    let mut strace = Command::new("strace");
+    strace.args(["-fqo/dev/null", "--trace=fsync,fdatasync", delay, &format!("-p{}", slow["pid"])]);
+    let mut strace = strace.spawn().unwrap();
+    let mut commits = 0;
+    eventually("another led", || {
+        commits += db.execute("INSERT INTO t VALUES (1)", []).map_or(0, |_| 1);
+        leads(slow).is_ok_and(|leads| !leads)
+    });
+    assert!(strace.try_wait().unwrap().is_none(), "the disk was not slow throughout");
+    assert!(db.query_row("SELECT count(*) >= ? FROM t", [commits], |row| row.get::<_, bool>(0)).unwrap());
+    strace.kill().unwrap();
+    strace.wait().unwrap();
 }

@@ -1,5 +1,7 @@
 //! Who a stopped member is to its group, which works without it, and making it somebody new.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use pagefold_store::etcd::{Member, MemberClient};
@@ -9,7 +11,11 @@ use crate::erasure::{Erasure, Evidence};
 use crate::node::Node;
 use crate::plan::{NodePlan, VOTERS};
 use crate::rejoin::Position;
-use crate::{files, report};
+use crate::{files, hosts, report};
+
+/// A write to a machine that has lost power fails by its timeout, or when TCP next repeats it to the machine that is back.
+/// The longest gap between two repeats within that timeout is 12.8 s.
+const STREAMS_LAST: Duration = Duration::from_secs(13);
 
 /// What the identity in a member's log shows.
 pub async fn examine(node: &Node) -> Result<Evidence> {
@@ -42,6 +48,16 @@ pub async fn announce_address(node: &Node) -> Result<()> {
         check_stopped(node, moved).await?;
         peer.set_address(moved.id, &node.plan.peer_url(&node.me)).await?;
     }
+    Ok(())
+}
+
+/// Fails while the others may still be stuck in a write to the member's last life. etcd applies nothing after the member's
+/// removal until that write has failed, so the whole group would stop. Over loopback, a connection ends with its process.
+pub fn check_streams_have_ended(node: &Node, supervised_for: Duration) -> Result<()> {
+    ensure!(
+        supervised_for >= STREAMS_LAST || hosts::is_loopback(&node.machine().host),
+        "it joins as a new member in a few seconds, once the others have given up their connections to the old one"
+    );
     Ok(())
 }
 

@@ -12,6 +12,7 @@ mod origin;
 pub mod refill;
 mod release;
 mod salvage;
+mod slow_disk;
 mod snapshots;
 pub mod steal;
 mod store;
@@ -22,7 +23,7 @@ use std::convert::Infallible;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
@@ -71,9 +72,15 @@ const GO_SETTINGS: [(&str, &str); 3] = [("GOGC", "400"), ("GOMEMLIMIT", "1GiB"),
 
 const BROKEN_STORE: &str = "the pages of its store are damaged, so it needs the other two to work";
 
-#[derive(Default)]
 pub struct Member {
     trial: Mutex<Trial>,
+    supervised_since: Instant,
+}
+
+impl Default for Member {
+    fn default() -> Self {
+        Self { trial: Mutex::default(), supervised_since: Instant::now() }
+    }
 }
 
 #[async_trait]
@@ -95,6 +102,8 @@ impl Service for Member {
                 // To wait for the others is no failure of its own.
                 way = way_back(node, starts).await.inspect_err(|_| node.went_down())?;
                 if let WayBack::NewIdentity(erasure) = &way {
+                    identity::check_streams_have_ended(node, self.supervised_since.elapsed())
+                        .inspect_err(|_| node.went_down())?;
                     group = identity::replace(node, erasure).await?
                 }
             }
@@ -170,7 +179,8 @@ impl Service for Member {
         tokio::join!(
             leadership::keep_group_whole(node, self),
             snapshots::keep_log_short(node),
-            steal::keep_lead_on_a_quick_machine(node)
+            steal::keep_lead_on_a_quick_machine(node),
+            slow_disk::keep_lead_on_a_quick_disk(node)
         )
         .0
     }

@@ -14,6 +14,8 @@ const LATEST_WEIGHT_IN_USUAL: f32 = 0.08;
 const MOST_OVERHEAD: f32 = 5.0;
 /// The most seconds that a byte has been seen to take outside the server, which was in a tunnel.
 const DEAREST_BYTE: f32 = 25e-9;
+/// A machine with this much of a core idle has no program that takes whatever it can.
+const LEISURE: f32 = 0.05;
 const NEARLY_FULL: f32 = 0.85;
 /// These say for what part of the time the busiest reactor is running or waiting for a core.
 const IN_DEMAND: f32 = 0.3;
@@ -60,13 +62,6 @@ impl Usage {
         carried: 0.0,
         foreign: 0.0,
     };
-
-    /// The cores that a database uses for each core of its own work, if all databases' work was `worked`, with this `traffic`.
-    /// That includes what the machine spends on their packets, which moves with them.
-    pub fn overhead(self, worked: f32, traffic: f32) -> f32 {
-        let on_packets = traffic.min(self.carried) * (self.foreign / self.carried.max(1.0)).min(DEAREST_BYTE);
-        (self.used.min(MOST_OVERHEAD * worked) + on_packets) / worked.max(f32::EPSILON)
-    }
 }
 
 /// What is carried from one second to the next.
@@ -76,6 +71,8 @@ pub struct Assessor {
     usual_supply: Option<f32>,
     capacity: Option<f32>,
     others_traffic: Option<f32>,
+    /// Other programs' time and the machine's bytes, in the seconds that had idle time. No program wanted all that it could get then.
+    at_leisure: [Option<f32>; 2],
     /// A bit for each second, the latest lowest.
     nearly_full: u16,
     never_resting: u16,
@@ -89,6 +86,23 @@ pub fn smooth(average: &mut Option<f32>, latest: f32) -> f32 {
 }
 
 impl Assessor {
+    /// The cores that a database uses for each core of its own work, if all databases' work was `worked`, with this `traffic`.
+    /// That includes what the machine spends on their packets, which moves with them. A neighbour's time does not, so a byte
+    /// is never taken to cost more than it did while the machine had time to spare.
+    pub fn overhead(&mut self, usage: Usage, worked: f32, traffic: f32) -> f32 {
+        let [foreign, carried] = &mut self.at_leisure;
+        if usage.idle >= LEISURE {
+            smooth(foreign, usage.foreign);
+            smooth(carried, usage.carried);
+        }
+        let each_byte = |foreign: f32, carried: f32| foreign / carried.max(1.0);
+        let known =
+            foreign.zip(*carried).map_or(DEAREST_BYTE, |(foreign, carried)| each_byte(foreign, carried));
+        let cost = each_byte(usage.foreign, usage.carried).min(known).min(DEAREST_BYTE);
+        let on_packets = traffic.min(usage.carried) * cost;
+        (usage.used.min(MOST_OVERHEAD * worked) + on_packets) / worked.max(f32::EPSILON)
+    }
+
     /// Takes in a second in which the databases have had this `load` and `traffic`, and the threads were or were not often late.
     pub fn assess(&mut self, usage: Usage, load: f32, traffic: f32, was_late: bool) -> Headroom {
         let busy = usage.running + usage.waiting;

@@ -136,10 +136,23 @@ fn the_busiest_database_leaves_an_etcd_follower_for_a_machine_without_one() {
 
 #[test]
 fn demand_includes_what_the_machine_spends_on_the_packets_and_no_more_of_a_neighbours_time() {
-    let demand =
-        |foreign, carried| 0.5 * Usage { used: 1.0, foreign, carried, ..Usage::IDLE }.overhead(0.5, 80e6);
+    let usage = |foreign, carried| Usage { used: 1.0, foreign, carried, ..Usage::IDLE };
+    let demand = |foreign, carried| 0.5 * Assessor::default().overhead(usage(foreign, carried), 0.5, 80e6);
     let cores = [demand(0.0, 100e6), demand(1.5, 100e6), demand(20.0, 100e6), demand(20.0, 0.0)];
     assert_eq!(cores.map(|it| (it * 10.0).round()), [10.0, 22.0, 30.0, 10.0]);
+}
+
+#[test]
+fn programs_that_take_a_core_are_not_billed_to_its_database_though_a_tunnel_is() {
+    let demand = |before: Usage| {
+        let mut assessor = Assessor::default();
+        assessor.overhead(before, 0.1, 20e6);
+        let full = Usage { used: 0.2, idle: 0.0, foreign: 0.8, carried: 20e6, ..Usage::IDLE };
+        let seconds = (0..30).map(|_| 0.1 * assessor.overhead(full, 0.1, 20e6));
+        (seconds.fold(0.0, f32::max) * 10.0).round()
+    };
+    let calm = |foreign| Usage { used: 0.3, idle: 0.7 - foreign, foreign, carried: 20e6, ..Usage::IDLE };
+    assert_eq!([demand(calm(0.0)), demand(calm(0.4))], [2.0, 6.0]);
 }
 
 #[test]

@@ -1,0 +1,115 @@
+//! Moving the lead of a group off a member whose disk has become slow.
+//!
+//! A leader flushes each write itself, but needs only the quicker of the two followers. So a disk that is slow, yet too quick
+//! for an election, slows every commit of the group if it is the leader's, and none if it is a follower's.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use pagefold_store::etcd::MemberClient;
+use tokio::time::sleep;
+
+use super::{client, hand_over};
+use crate::node::Node;
+
+const MEASURE_FOR: Duration = Duration::from_secs(1);
+/// In seconds. A flush that is quicker than this is not worth the pause of a new leader.
+const SLOW: f64 = 0.025;
+/// Both followers must be this many times as quick, since both would then serve each write.
+const QUICKER: f64 = 10.0;
+/// One slow flush happens on any disk.
+const FEWEST_FLUSHES: f64 = 2.0;
+/// A member that is elected again, and is still slow, keeps the lead for this long after it last gave it up.
+const REST: Duration = Duration::from_secs(30);
+
+/// What a member has flushed of its log since it started.
+#[derive(Clone, Copy)]
+struct Flushes {
+    count: f64,
+    seconds: f64,
+}
+
+impl Flushes {
+    async fn of(member: &MemberClient) -> Result<Self> {
+        let metrics = member.metrics().await?;
+        let get = |part| metrics.get(&format!("etcd_disk_wal_fsync_duration_seconds_{part}"));
+        let (count, seconds) = get("count").zip(get("sum")).context("its metrics have no flushes")?;
+        Ok(Self { count, seconds })
+    }
+
+    /// How long one has taken, if there have been enough to tell.
+    fn mean_since(self, earlier: Self) -> Option<f64> {
+        let count = self.count - earlier.count;
+        (count >= FEWEST_FLUSHES).then(|| (self.seconds - earlier.seconds) / count)
+    }
+}
+
+/// Runs beside a member.
+pub async fn keep_lead_on_a_quick_disk(node: &Node) -> Infallible {
+    loop {
+        match make_way(node).await {
+            Ok(()) => sleep(REST).await,
+            Err(why) => {
+                tracing::debug!("could not look for a leader with a quicker disk: {why:#}");
+                sleep(MEASURE_FOR).await;
+            }
+        }
+    }
+}
+
+/// Ends once it has handed the lead over.
+async fn make_way(node: &Node) -> Result<()> {
+    let member = client(node, &node.me)?;
+    let peers = Vec::from_iter(node.plan.peers(&node.me));
+    loop {
+        until_slow_as_leader(&member).await?;
+        let theirs = try_join_all(peers.iter().map(async |peer| measure(&client(node, peer)?).await));
+        let (own, theirs) = tokio::try_join!(measure(&member), theirs)?;
+        if let Some(at) = successor(own, &theirs).filter(|_| node.links.are_calm()) {
+            tracing::warn!(
+                "{} steps down as leader, since its disk is much slower than the others'",
+                node.me.name
+            );
+            return hand_over(node, &member, peers[at]).await;
+        }
+    }
+}
+
+/// A page of metrics costs milliseconds, so only a leader reads any, and the others' only while its own disk is slow.
+async fn until_slow_as_leader(member: &MemberClient) -> Result<()> {
+    let mut earlier = None;
+    loop {
+        let flushes = if member.leads().await? { Some(Flushes::of(member).await?) } else { None };
+        if flushes.zip(earlier).and_then(|(now, earlier)| now.mean_since(earlier)) >= Some(SLOW) {
+            return Ok(());
+        }
+        earlier = flushes;
+        sleep(MEASURE_FOR).await;
+    }
+}
+
+async fn measure(member: &MemberClient) -> Result<Option<f64>> {
+    let earlier = Flushes::of(member).await?;
+    sleep(MEASURE_FOR).await;
+    Ok(Flushes::of(member).await?.mean_since(earlier))
+}
+
+/// The place of the quickest follower, given how long each member's flushes take.
+fn successor(own: Option<f64>, theirs: &[Option<f64>]) -> Option<usize> {
+    let own = own.filter(|own| *own >= SLOW)?;
+    let theirs: Vec<f64> =
+        theirs.iter().map(|it| it.filter(|it| it * QUICKER <= own)).collect::<Option<_>>()?;
+    (0..theirs.len()).min_by(|one, other| theirs[*one].total_cmp(&theirs[*other]))
+}
+
+#[cfg(test)]
+#[test]
+fn the_lead_moves_only_if_both_followers_are_known_to_be_much_quicker() {
+    assert_eq!(successor(Some(0.1), &[Some(0.004), Some(0.001)]), Some(1));
+    assert_eq!(successor(Some(0.1), &[Some(0.04), Some(0.001)]), None);
+    assert_eq!(successor(Some(0.1), &[None, Some(0.001)]), None);
+    assert_eq!(successor(Some(0.01), &[Some(0.0001), Some(0.0001)]), None);
+    assert_eq!(successor(None, &[Some(0.001), Some(0.001)]), None);
+}

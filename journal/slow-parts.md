@@ -1,0 +1,40 @@
+# A part that is slow without being dead
+
+At half load on one-core machines, nine of eighteen faults cost aebd363 over a second. Crashes were cheap. What was dear was a part that still
+answered. Each section is one such part.
+
+## A slow disk under etcd's leader
+
+With 100 ms added to each flush of the leader, a lone commit took 284 ms for as long as the fault lasted, against 4 ms. That is too little for an
+election, and a leader stepped down only for a broken link or for stolen time.
+
+The leader's supervisor now reads etcd's own histogram of flushes once a second. If they take over 25 ms, it measures all three members over the
+next second, and hands over if both followers were ten times as quick. Thirty seconds into the same fault a commit took 10 ms, on a busy host.
+
+- **Why both followers.** After the hand-over the slow member is a follower, so every write needs the other two.
+- **Why a ratio and a floor.** Three members on one busy disk are all slow, and an election would only add a pause. A flush of 2 ms against 0.1 ms is not worth one.
+- **Why etcd's figures, and no probe of our own.** A probe's flush would add to the load of a sick disk, and would measure another file.
+- **Against circles.** A member that has handed over does not do so again for 30 s.
+- [faults-left-open.md](faults-left-open.md) feared an election under a slow disk. A hand-over needs no timeout, so it costs less than one slow commit.
+
+The test fails on aebd363, where the lead had not moved after 120 s.
+
+## A machine that returns empty
+
+A machine that lost power and was back with empty disks within 15 s stopped its whole group for 2.5 to 5 s. Its supervisor removed the old member at once,
+and etcd applies nothing after a removal until its write to that member's dead connection has failed.
+
+| option | why not, or why |
+| --- | --- |
+| Ask the leader whether its streams have ended. | etcd's metric of active peers falls at the first failure of any kind, which says nothing of a write that is still blocked. Not tried. |
+| Reset the old connections from the new machine. | That needs raw sockets and their sequence numbers. Not tried. |
+| Sleep 20 s before the removal. | The proof that the group works without this disk would then be 20 s old when the disk is erased. |
+| Fail the start until the supervisor is 13 s old. **Chosen.** | Each try proves all that anew. TCP repeats a write after 0.2, 0.6, 1.4, 3.0, 6.2, 12.6 and 25.4 s, so one meets a reset within 13 s, or has timed out. |
+
+It costs such a group up to 13 s more with two copies. A member that fails under a running supervisor does not wait, nor does a cluster on loopback.
+
+## Neighbours that take the core
+
+Other programs' time was taken for a tunnel's work on the database's packets, up to 25 ns a byte. A server with 0.2 of a core then reported 0.7, and the planner
+found no machine with half as much again. A byte's cost is now also capped by what it was in the seconds that had idle time, when no program can have been taking all it could get.
+It is never higher than before, so a real tunnel is billed as it was. If the load and the neighbours arrive in the same second, nothing has been learned, and the old estimate holds.
