@@ -137,7 +137,7 @@ impl Reading {
 /// What time it is, though this machine's wall clock may be wrong.
 ///
 /// Commits get the [`date`](Self::date). A wait begins at the [`latest`](Self::latest) time that it may be, and is over
-/// by the time that it is [`now`](Self::now) for certain.
+/// by the time that it is [`now`](Self::now) for certain, which only steady clocks advance.
 pub struct TrustedClock {
     clock: Arc<dyn Clock>,
     /// The wall clock at the server's start. Counted on, it is what that would show if it had not jumped since.
@@ -153,6 +153,8 @@ pub struct TrustedClock {
 #[derive(Clone, Copy, Default)]
 struct Evidence {
     certain: Option<Count>,
+    /// Whether that has been taken back for a hold.
+    has_gone_back: bool,
     /// What another clock has shown, even if this one's is not there yet.
     possible: Option<Count>,
     /// The middle one of three or more machines' clocks.
@@ -182,9 +184,17 @@ impl TrustedClock {
         }
     }
 
-    /// Takes a time that most machines' clocks have reached, and at least two.
-    pub fn second(&self, time: Timestamp) {
-        self.set(time.min(self.earliest()));
+    /// Takes the count of another server, if that is further.
+    pub fn catch_up(&self, count: Timestamp) {
+        let (count, mut evidence) = (self.unless_ahead(count), self.evidence.lock());
+        if evidence.certain.is_none_or(|own| own.now(&*self.clock) < count) {
+            evidence.certain = Some(Count::new(count, &*self.clock));
+        }
+    }
+
+    /// The same in a cluster that has another machine.
+    pub fn second(&self, count: Timestamp) {
+        self.catch_up(count);
         self.is_seconded.store(true, Relaxed);
     }
 
@@ -391,8 +401,8 @@ impl TrustedClock {
         counted.chain(wall).fold(date.max(unjumped), Ord::max)
     }
 
-    /// The wall clock, but no later than the other machines' clocks, if there are any.
-    pub fn agreed(&self) -> Timestamp {
+    /// The wall clock, but no later than the count if there are other machines, whose word may be against it.
+    pub(crate) fn agreed(&self) -> Timestamp {
         self.now().filter(|_| !self.is_alone()).unwrap_or_else(|| self.clock.wall())
     }
 
@@ -403,7 +413,13 @@ impl TrustedClock {
 
     /// Goes back to a time, if it is past it.
     pub(crate) fn go_back_to(&self, time: Timestamp) {
+        self.evidence.lock().has_gone_back = true;
         self.set(time.min(self.now().unwrap_or_else(|| self.clock.wall())));
+    }
+
+    /// Whether it has, so that what was stored of its count before is too far on.
+    pub fn has_gone_back(&self) -> bool {
+        self.evidence.lock().has_gone_back
     }
 
     /// Takes a time that an earlier trusted clock gave.

@@ -10,8 +10,7 @@ use crate::time::SMALL_STEP;
 use crate::{Archive, Checkpoint, DatabaseLabel, Dropped, Error, History, Presence};
 
 impl History {
-    /// The end of the hold, while there is one. It ends only by time that has been counted out on a steady clock, or
-    /// that two machines agree on.
+    /// The end of the hold, while there is one. It ends only by time that steady clocks have counted.
     pub fn hold(&self) -> Option<Timestamp> {
         let until = self.manifest().extras.hold;
         until.filter(|until| self.believed().time().min(self.archive.trusted_clock().agreed()) < *until)

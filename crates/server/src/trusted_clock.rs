@@ -1,7 +1,8 @@
-//! Finding a time that has certainly come, for collection to go by when it takes over a database.
+//! Comparing this machine's date with the others', and keeping the cluster's *tally* of time.
 //!
-//! That is one which most machines' clocks have reached, this one's and another's among them. A cluster of one
-//! machine has no other, so it keeps a tally of the time that it has seen pass.
+//! Collection, drops and holds go by the tally. It begins at the date of the cluster's first start, and from then on only
+//! steady clocks add to it. No date does, however many machines show it, since they may all have one time server. So it
+//! lacks the time for which no server ran. See journal/no-date-deletes.md.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +23,8 @@ use crate::placement::host;
 const EVERY: Duration = Duration::from_secs(10);
 /// How often it looks for a step of the date.
 const TICK: Duration = Duration::from_millis(500);
-/// For so long after its start, a server reads the reports at each tick until it has been compared with two machines.
+/// For so long after its start, a server reads the reports at each tick until it has been compared with two machines,
+/// and the tally too, since that is exact only when it has just been stored.
 const STARTING: Duration = Duration::from_secs(15);
 /// A server whose date is overruled reads the reports this often for one heartbeat, to learn just when they are made.
 const CLOSELY: Duration = Duration::from_millis(50);
@@ -127,32 +129,36 @@ impl Clocks {
     }
 
     async fn keep_counting(&self) {
+        let started = Instant::now();
         loop {
             if let Err(refusal) = self.keep_tally().await {
                 tracing::debug!(%refusal, "could not note the time");
             }
-            sleep(EVERY).await;
-            let (mut heard, trusted_clock) = (self.members.heard.lock(), self.archive.trusted_clock());
-            if let Some(time) = heard.reached(self.clock.wall(), trusted_clock.now()) {
-                trusted_clock.second(time);
-            }
+            sleep(if started.elapsed() < STARTING { TICK } else { EVERY }).await;
         }
     }
 
-    /// Reads the tally if that is still to do, and stores it.
+    /// Brings this server's count and the stored tally up to whichever is further.
     pub async fn keep_tally(&self) -> Result<(), Refusal> {
         let (first, trusted_clock) = (self.groups.first(), self.archive.trusted_clock());
         let tally = Key::<Timestamp>::new(&first.records, "clock".into());
+        let stored = tally.get().await?;
         if trusted_clock.now().is_none() {
             // Only a new cluster has none. If it recovers a held database, it goes back to that one's count.
-            let time = tally.get().await?.unwrap_or_else(|| self.clock.wall());
+            let time = stored.unwrap_or_else(|| self.clock.wall());
             trusted_clock.set(time);
             trusted_clock.recall(time);
         }
-        if self.members.home.number == first.number {
-            tally.set(trusted_clock.tally().as_ref()).await
-        } else {
-            Ok(())
+        // A tally that is still to come began on a date that was ahead. To replace it only keeps things longer.
+        let stored = stored.filter(|time| *time <= trusted_clock.date() && !trusted_clock.has_gone_back());
+        match self.members.heard.lock().has_any() {
+            true => trusted_clock.second(stored.unwrap_or_default()),
+            false => trusted_clock.catch_up(stored.unwrap_or_default()),
         }
+        let own = trusted_clock.tally();
+        let is_fresh = |(stored, own): (Timestamp, Timestamp)| {
+            Duration::from_micros(own.0.saturating_sub(stored.0)) < EVERY / 2
+        };
+        if stored.zip(own).is_some_and(is_fresh) { Ok(()) } else { tally.set(own.as_ref()).await }
     }
 }

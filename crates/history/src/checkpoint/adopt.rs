@@ -16,7 +16,7 @@ use crate::hold::held;
 use crate::keys::{self, Fence, Keys};
 use crate::manifest::Manifest;
 use crate::mirror::Mirror;
-use crate::time::Believed;
+use crate::time::{Believed, SMALL_STEP};
 use crate::{Archive, Commit, Error, Gap, log};
 
 /// More manifests than an owner publishes in the seconds that it takes to hear of a fence.
@@ -171,9 +171,7 @@ impl Archive {
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Error> {
         self.keep_hold(&mut checkpoint).await?;
-        if self.trusted_clock().is_alone() {
-            self.count_on_from(&mut checkpoint);
-        }
+        self.count_on_from(&mut checkpoint);
         let (through, last) = (checkpoint.complete_through(), checkpoint.head());
         let Checkpoint { id: former, label, mut manifest, .. } = checkpoint;
         manifest.extras.gaps.retain(|gap| gap.resumes <= last.version);
@@ -223,9 +221,7 @@ impl Archive {
 
     /// Makes the unused `id` a mirror of another cluster's database, whose packs were copied to its folder. It is safe to repeat.
     pub async fn adopt_as_mirror(&self, id: DatabaseId, mut checkpoint: Checkpoint) -> Result<(), Error> {
-        if self.trusted_clock().is_alone() {
-            self.count_on_from(&mut checkpoint);
-        }
+        self.count_on_from(&mut checkpoint);
         let mirror = Some(Mirror { through: checkpoint.complete_through(), last: None });
         let Checkpoint { label, mut manifest, .. } = checkpoint.moved_to(id);
         let Extras { hold, dropped, .. } = manifest.extras;
@@ -254,10 +250,9 @@ impl Archive {
         // It may call any lost or dropped database its ancestor, and one of those does not speak for another.
         stored.sort_by_key(Checkpoint::sequence);
         let newest: BTreeMap<_, _> = stored.iter().map(|it| (it.origin(), it)).collect();
-        // A single machine counts on from the checkpoint, whatever its date says.
-        let is_held = |until| self.trusted_clock().is_alone() || self.unless_held(Some(until)).is_err();
+        // The count goes on from the checkpoint, whatever the date says.
         for held in newest.into_values() {
-            if held.dropped().is_none() && held.running_hold().is_some_and(is_held) {
+            if held.dropped().is_none() && held.running_hold().is_some() {
                 self.check_replacement(checkpoint, held).await?;
             }
         }
@@ -304,14 +299,18 @@ impl Archive {
         Ok(stored)
     }
 
-    /// A single machine began its count at whatever its clock said. So it counts none of the time since a checkpoint,
-    /// as if it had been down.
+    /// A cluster began its count at whatever its date said. So it counts none of the time since a checkpoint, as if it had
+    /// been down.
     fn count_on_from(&self, checkpoint: &mut Checkpoint) {
-        let believed = checkpoint.manifest.believed.time();
-        if checkpoint.running_hold().is_some() {
+        let (believed, hold) = (checkpoint.manifest.believed.time(), checkpoint.running_hold());
+        if hold.is_some() && self.trusted_clock().is_alone() {
             self.trusted_clock().go_back_to(believed);
         }
         let now = self.trusted_clock().now().unwrap_or_else(|| self.options.clock.wall());
+        // Other machines' counts can't be taken back, so there the hold gets what it had left.
+        if let Some(until) = hold.filter(|_| now > after(believed, SMALL_STEP)) {
+            checkpoint.hold_until(Some(after(now, Duration::from_micros(until.0 - believed.0))));
+        }
         let Manifest { extras, retention, .. } = &mut checkpoint.manifest;
         if now > believed {
             // What was too early already is more so.
@@ -368,9 +367,7 @@ impl Archive {
             let mut folder = Folder::list(store, id).await?;
             let found = folder.read(store).await?.checkpoints;
             self.unless_held(found.iter().filter_map(Checkpoint::hold).max())?;
-            if let Some(until) = found.first().and_then(Checkpoint::running_hold)
-                && self.trusted_clock().is_alone()
-            {
+            if let Some(until) = found.first().and_then(Checkpoint::running_hold) {
                 return Err(held(until));
             }
             Ok::<_, Error>((folder, found.into_iter().next()))

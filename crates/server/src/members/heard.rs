@@ -1,7 +1,7 @@
 //! What time it is on other machines, by their reports.
 //!
 //! Reports are made at different moments, so clocks that are wrong in turn could pass for a majority. Once any clock has
-//! stepped, only reports that were made since can move the time.
+//! stepped, only reports that were made since can overrule a date.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,8 +25,6 @@ struct Word {
     heard: Instant,
     /// How old it may have been then.
     age: Duration,
-    /// When the report before it was stored, at the earliest. It was dated after that, however long it was held up.
-    dated_after: Option<Instant>,
 }
 
 impl Word {
@@ -56,8 +54,6 @@ pub struct Heard {
     last: Option<(Instant, Reports)>,
     /// By machine.
     words: BTreeMap<String, Word>,
-    /// The last words of machines that have fallen silent since.
-    silent: BTreeMap<String, Word>,
     /// This machine's wall clock.
     own: Option<Word>,
     /// When a step of any of them was last noticed.
@@ -67,11 +63,16 @@ pub struct Heard {
 impl Heard {
     /// Takes what this machine's wall clock shows.
     pub fn note_own(&mut self, time: Timestamp) {
-        let word = Word { time, heard: Instant::now(), age: Duration::ZERO, dated_after: None };
+        let word = Word { time, heard: Instant::now(), age: Duration::ZERO };
         if self.own.as_ref().is_some_and(|earlier| word.departs_from(earlier)) {
             self.stepped = Some(word.heard);
         }
         self.own = Some(word);
+    }
+
+    /// Whether any other machine has been heard of late.
+    pub fn has_any(&self) -> bool {
+        !self.words.is_empty()
     }
 
     /// Takes a look's reports, and says whether any is new. A machine's first is a step if it is far from the `date`.
@@ -79,7 +80,7 @@ impl Heard {
     /// Whether a report is recent cannot be judged by the clock in question, but a dead server's stays put.
     pub fn take(&mut self, began: Instant, reports: Reports, date: Timestamp) -> bool {
         let (heard, mut is_new) = (Instant::now(), false);
-        self.silent.extend(self.words.extract_if(.., |_, word| heard >= word.heard + STALE));
+        self.words.retain(|_, word| heard < word.heard + STALE);
         match &self.last {
             Some((read, _)) if *read >= began => return false,
             Some((read, before)) if heard < *read + RECENT => {
@@ -88,13 +89,11 @@ impl Heard {
                 for (server, &time) in &reports {
                     if before.get(server).map_or(had_all, |it| *it != time) {
                         let earlier = self.words.get(host(server));
-                        let dated_after = earlier.map(Word::stored_after);
-                        let word = Word { time, heard, age: heard - *read, dated_after };
+                        let word = Word { time, heard, age: heard - *read };
                         let is_far = distance(time, date) > MOST_DISAGREEMENT;
                         if earlier.map_or(is_far, |earlier| word.departs_from(earlier)) {
                             self.stepped = Some(heard);
                         }
-                        self.silent.remove(host(server));
                         self.words.insert(host(server).into(), word);
                         is_new = true;
                     }
@@ -118,26 +117,6 @@ impl Heard {
             standing.unwrap_or(word.now())
         };
         self.words.values().map(time).collect()
-    }
-
-    /// The latest time that more than half of the clocks have reached together, if another machine has been heard.
-    ///
-    /// A word that may be from before the last step adds nothing to the time that is `certain` already.
-    /// Machines that have fallen silent still count against a leap, or their loss could make a majority of the wrong clocks.
-    pub fn reached(&mut self, wall: Timestamp, certain: Option<Timestamp>) -> Option<Timestamp> {
-        self.note_own(wall);
-        let time = |word: &Word| match word.dated_after < self.stepped {
-            true => certain.min(Some(word.now())),
-            false => Some(word.now()),
-        };
-        let mut times: Vec<_> = self.words.values().map(time).chain([Some(wall)]).collect();
-        let middle = |times: &mut [Option<Timestamp>]| {
-            times.sort_unstable();
-            times[(times.len() - 1) / 2]
-        };
-        let of_the_living = middle(&mut times);
-        times.extend(self.silent.values().map(|word| certain.max(Some(word.now()))));
-        of_the_living.min(middle(&mut times)).filter(|_| !self.words.is_empty())
     }
 
     /// By how much those may be too early.
@@ -183,28 +162,8 @@ mod tests {
             }
         }
 
-        fn days_reached(&mut self, own: u64) -> u64 {
-            self.heard.reached(self.time(own), Some(self.time(0))).unwrap().0 / DAY - 1000
-        }
-
         fn days_shown(&self) -> Vec<u64> {
             self.heard.times(Some(self.time(0))).iter().map(|time| time.0 / DAY - 1000).collect()
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_time_is_reached_only_once_more_than_half_of_the_clocks_show_it() {
-        for (others, reached) in [
-            (&[365, 0, 0, 0][..], 0),
-            (&[365, 0, 0], 0),
-            (&[0], 0),
-            (&[40], 40),
-            (&[40, 0], 40),
-            (&[40, 40, 0, 0], 40),
-        ] {
-            let mut machines = Machines::new(others.len()).await;
-            machines.beats(3, 40, &Vec::from_iter(others.iter().copied().map(Some))).await;
-            assert_eq!(machines.days_reached(40), reached, "{others:?}");
         }
     }
 
@@ -213,26 +172,8 @@ mod tests {
         for others in [&[Some(40)][..], &[Some(40), Some(0)]] {
             let mut machines = Machines::new(others.len()).await;
             machines.beats(5, 0, others).await;
-            assert_eq!(machines.days_reached(40), 0);
+            machines.heard.note_own(machines.time(40));
             assert_eq!(machines.days_shown(), vec![0; others.len()]);
-            // This report was dated before the step, and held up.
-            machines.beats(1, 40, others).await;
-            assert_eq!(machines.days_reached(40), 0);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn silent_machines_count_against_a_leap_and_never_for_one() {
-        for (before, after, reached) in [
-            ([40, 0, 0, 0], [Some(40), Some(0), None, None], 0),
-            ([0, 0, 40, 40], [Some(0), Some(0), None, None], 0),
-            ([0, 0, 0, 0], [Some(40), Some(40), None, None], 40),
-            ([40, 40, 40, 40], [Some(40), None, None, None], 40),
-        ] {
-            let mut machines = Machines::new(4).await;
-            machines.beats(5, 40, &before.map(Some)).await;
-            machines.beats(10, 40, &after).await;
-            assert_eq!(machines.days_reached(40), reached, "{before:?}, {after:?}");
         }
     }
 

@@ -132,7 +132,7 @@ impl Node {
                 let trusted_clock = self.archive.trusted_clock();
                 return Ok(Answer::Time {
                     certain: trusted_clock.now().unwrap_or_default(),
-                    agreed: trusted_clock.agreed(),
+                    agreed: trusted_clock.earliest(),
                 });
             }
             Request::Lock => self.lock_for_recovery(0).await?,
