@@ -1,4 +1,4 @@
-//! The programs of this release, and of the earlier ones that it works with.
+//! The programs of this release, and of the previous one, which it works with.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -24,42 +24,36 @@ impl Release {
         Self { version: ProtocolVersion::CURRENT, binary: binary(), extension: extension() }
     }
 
-    /// An earlier release, which is built from git's history the first time. In a checkout without that history
+    /// The previous release, which is built from git's history the first time. In a checkout without that history
     /// this says that the test is skipped, and returns `None`.
-    pub fn earlier(version: u8) -> Option<Self> {
-        let version = ProtocolVersion(version);
+    pub fn previous() -> Option<Self> {
         const NO_HISTORY: i32 = 3;
-        let result = Command::new(repository().join("scripts/build-previous-release"))
-            .arg(version.to_string())
-            .output()
-            .unwrap();
+        let result = Command::new(repository().join("scripts/build-previous-release")).output().unwrap();
         if result.status.code() == Some(NO_HISTORY) {
             skip("this checkout lacks the history from which the previous release is built");
             return None;
         }
         assert!(result.status.success(), "{}", String::from_utf8_lossy(&result.stderr));
         let folder = PathBuf::from(String::from_utf8(result.stdout).unwrap().trim_end());
-        Some(Self { version, binary: folder.join("pagefold"), extension: folder.join("libpagefold.so") })
+        Some(Self {
+            version: ProtocolVersion::OLDEST,
+            binary: folder.join("pagefold"),
+            extension: folder.join("libpagefold.so"),
+        })
     }
 }
 
-/// Makes two tests out of each function that takes an earlier release: one for each that this release works with.
-///
-/// `version_4 = 4: a, b` makes them for that protocol version alone, in a module of that name.
+/// Makes a test out of each function that takes the previous release.
 #[macro_export]
 macro_rules! test_previous_release {
-    ($module:ident = $version:literal: $($test:ident),+ $(,)?) => {
-        mod $module {
+    ($($test:ident),+ $(,)?) => {
+        mod previous_release {
             $(#[test]
             fn $test() {
-                if let Some(release) = $crate::Release::earlier($version) {
+                if let Some(release) = $crate::Release::previous() {
                     super::$test(release);
                 }
             })+
         }
-    };
-    ($($test:ident),+ $(,)?) => {
-        $crate::test_previous_release!(oldest_release = 4: $($test),+);
-        $crate::test_previous_release!(previous_release = 5: $($test),+);
     };
 }

@@ -30,7 +30,7 @@ impl ProtocolVersion {
     /// The first version that works with none before 6.
     pub const V7: Self = Self(7);
     /// The oldest whose programs this release works with. The data of every version opens.
-    pub const OLDEST: Self = Self::V4;
+    pub const OLDEST: Self = Self::V6;
     /// This release's.
     pub const CURRENT: Self = Self::V7;
 }

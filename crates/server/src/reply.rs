@@ -8,7 +8,7 @@ use pagefold_access::Grant;
 use pagefold_format::{Author, Version};
 use pagefold_history::Reservation;
 use pagefold_protocol::identity::ProcessId;
-use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, transaction, version_4};
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, transaction};
 
 use crate::budget::Charge;
 use crate::expiry::Expiry;
@@ -43,8 +43,6 @@ pub struct Reply {
     pub version: ProtocolVersion,
     /// Whether its token is for all databases. Nobody else is told a store's own words.
     pub is_operator: bool,
-    /// See [`version_4::empty_cache`].
-    pub empties_cache: bool,
     /// Its token may not learn what changed before this version.
     pub first_in_sight: Version,
     /// The memory that the request holds until it is answered.
@@ -79,7 +77,6 @@ impl Reply {
             id,
             version,
             is_operator: false,
-            empties_cache: false,
             first_in_sight: Version(0),
             charge: None,
             answer_bytes: 0,
@@ -129,9 +126,7 @@ impl Reply {
     }
 
     pub fn send(mut self, result: Result<impl Into<Answer>, Refusal>) {
-        let is_old = self.version < ProtocolVersion::V5;
-        let result = result.map(Into::into).and_then(if is_old { version_4::write_answer } else { Ok });
-        let response = match result {
+        let response = match result.map(Into::into) {
             Ok(answer) if answer.since() > self.version => {
                 // It would break the connection that all of the client's threads share.
                 tracing::error!(version = %self.version, "an answer was too new for its client");
@@ -143,9 +138,6 @@ impl Reply {
                 Err(refusal)
             }
             Ok(Answer::Transaction(mut answer)) => {
-                if self.empties_cache {
-                    version_4::empty_cache(&mut answer);
-                }
                 crate::sight::censor_changes(&mut answer, self.first_in_sight);
                 Ok(answer.into())
             }

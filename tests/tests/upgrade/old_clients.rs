@@ -40,24 +40,16 @@ fn a_client_of_version_3_is_refused_and_told_what_to_upgrade() {
     let refusal = ask(&server, ProtocolVersion::V3, &open).unwrap_err();
     assert!(matches!(&refusal, Refusal::Invalid(why) if why.contains("upgrade libpagefold")), "{refusal}");
     assert!(!server.command(&["list"]).contains("shop"));
-    ask(&server, ProtocolVersion::V4, &open).unwrap();
+    ask(&server, ProtocolVersion::OLDEST, &open).unwrap();
 }
 
-pagefold_tests::test_previous_release!(version_5 = 5: an_old_extension_refuses_a_copy_that_has_overtaken_it);
 pagefold_tests::test_previous_release!(
-    version_4 = 4: an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it
-);
-pagefold_tests::test_previous_release!(
+    an_old_extension_refuses_a_copy_that_has_overtaken_it,
     an_old_extension_that_was_ahead_of_a_copy_stays_refused_when_that_draws_level,
     the_releases_validate_each_other_by_rows,
     old_writers_and_new_ones_are_serializable_together,
     old_writers_keep_ordered_ids_in_order,
 );
-
-fn an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it(old: Release) {
-    assert_eq!(write_after_putting_back(&old, Copy::Overtakes), "eve,fay");
-    assert_eq!(write_after_putting_back(&old, Copy::OvertakesAndRestarts), "eve,fay");
-}
 
 fn an_old_extension_refuses_a_copy_that_has_overtaken_it(old: Release) {
     assert_eq!(write_after_putting_back(&old, Copy::Overtakes), "refused");

@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use pagefold_format::{DatabaseId, Version};
+use pagefold_format::DatabaseId;
 use pagefold_history::{Error, History};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::identity::Comparison;
-use pagefold_protocol::transaction::{Request, Snapshot};
-use pagefold_protocol::{Refusal, version_4};
+use pagefold_protocol::transaction::Snapshot;
 use parking_lot::Mutex;
 
 use crate::owner::Owner;
-use crate::reader::behind;
 use crate::refusal;
 
 /// A process names one commit, and one more for each inherited connection that is just starting to use it.
@@ -43,41 +42,6 @@ impl Compared {
             self.0.lock().insert(owner.ownership().listing.id, Arc::downgrade(owner));
         }
         Ok(worst)
-    }
-}
-
-/// What can be done for a client of version 4, which compares nothing. Whatever it has seen before it comes to an owner may be
-/// of another history.
-#[derive(Default)]
-pub struct Uncompared(BTreeMap<DatabaseId, Meeting>);
-
-/// How one connection first found an owner.
-struct Meeting {
-    owner: Weak<Owner>,
-    /// The owner's head, if the client had a cache.
-    head: Option<Version>,
-    /// The client had seen more. So the owner is deposed or has another history, whatever it commits later.
-    was_ahead: bool,
-}
-
-impl Uncompared {
-    /// Whether the answer to a step must empty the client's cache. That is sound once it has passed the head that it first met.
-    pub fn doubts(
-        &mut self,
-        database: DatabaseId,
-        owner: &Arc<Owner>,
-        step: &Request,
-    ) -> Result<bool, Refusal> {
-        let seen = version_4::seen_by(step);
-        if self.0.get(&database).is_none_or(|it| it.owner.as_ptr() != Arc::as_ptr(owner)) {
-            let Some(seen) = seen else { return Ok(false) };
-            let head = seen.map(|_| owner.history().head().version);
-            self.0.insert(database, Meeting { owner: Arc::downgrade(owner), head, was_ahead: seen > head });
-        }
-        match self.0[&database] {
-            Meeting { was_ahead: true, .. } => Err(behind()),
-            Meeting { head, .. } => Ok(seen.flatten().is_some_and(|seen| Some(seen) <= head)),
-        }
     }
 }
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Node;
-use super::continuity::{Compared, Uncompared};
+use super::continuity::Compared;
 use crate::authorization::{Authorization, Requester, Security, allow};
 use crate::caller::{Caller, PeerId};
 use crate::chores::{Kind, LineId};
@@ -48,7 +48,7 @@ type OwnerEntries = BTreeMap<DatabaseId, Weak<OwnerEntry>>;
 pub struct ClientSession {
     node: Arc<Node>,
     id: PeerId,
-    /// A client of version 4 does not say.
+    /// Known once it has introduced itself.
     pub process: Option<ProcessId>,
     pub authorization: Authorization,
     peer: Arc<dyn Peer>,
@@ -56,7 +56,6 @@ pub struct ClientSession {
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
     owner_entries: Arc<Mutex<OwnerEntries>>,
     compared: Arc<Compared>,
-    uncompared: Uncompared,
     /// Whether the request in hand has passed others that are held back.
     is_out_of_turn: bool,
     /// When the owners are next to hear that a long request is still coming.
@@ -83,7 +82,6 @@ impl ClientSession {
             admission_queue,
             owner_entries: Arc::default(),
             compared: Arc::default(),
-            uncompared: Uncompared::default(),
             is_out_of_turn: false,
             next_progress: Instant::now(),
         }
@@ -102,11 +100,6 @@ impl ClientSession {
                  upgrade libpagefold and the pagefold command on this machine",
                 ProtocolVersion::OLDEST
             )));
-        }
-        if let Request::Cluster(Cluster::Recovery(step)) = &request
-            && let Err(refusal) = self.node.admit_old_recovery(version, step)
-        {
-            return reply.refuse(refusal);
         }
         match request {
             Request::Authenticate(token) => self.authorization.show(token, &self.node.tenants),
@@ -168,16 +161,10 @@ impl ClientSession {
         length: usize,
         mut reply: Reply,
     ) {
-        let Some(entry) = self.compared_entry(database, reply.version) else {
+        let Some(entry) = self.compared_entry(database) else {
             let refusal = self.not_owned(database, &mut reply);
             return reply.refuse(refusal);
         };
-        if reply.version < ProtocolVersion::V5 {
-            match self.uncompared.doubts(database, &entry.owner, &request) {
-                Ok(doubts) => reply.empties_cache = doubts,
-                Err(refusal) => return reply.refuse(refusal),
-            }
-        }
         let (caller, (step, profile)) = (Caller { peer: self.id, handle }, Step::of(request, &entry.owner));
         if let Err(refusal) = self.admit(Some(&entry.owner), Some(caller), profile, length, &mut reply) {
             if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage { .. })) {
@@ -223,7 +210,7 @@ impl ClientSession {
         length: usize,
         reply: &mut Reply,
     ) -> Result<(), Refusal> {
-        let Some(entry) = self.compared_entry(database, reply.version) else {
+        let Some(entry) = self.compared_entry(database) else {
             return Err(self.not_owned(database, reply));
         };
         self.admit(Some(&entry.owner), None, Profile::AT_ONCE.at(snapshot), length, reply)?;
@@ -508,9 +495,9 @@ impl ClientSession {
     }
 
     /// The same as [`Self::owner_entry`], unless the client has yet to compare what it has seen with that owner.
-    fn compared_entry(&mut self, database: DatabaseId, version: ProtocolVersion) -> Option<Arc<OwnerEntry>> {
+    fn compared_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {
         let entry = self.owner_entry(database)?;
-        (version < ProtocolVersion::V5 || self.compared.allows(database, &entry.owner)).then_some(entry)
+        self.compared.allows(database, &entry.owner).then_some(entry)
     }
 
     fn owner_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {

@@ -6,12 +6,11 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{CommitId, Epoch, Page, PageNo, PageSet, Version};
 use pagefold_history::{Change, Commit, History, Record};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, Changes, Snapshot};
-use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_sequencer::{Effects, Request, Rewrite};
 use pagefold_store::{MAX_WRITE_BYTES, StoreError, Write};
 
-use super::old_writers::{all_pages_of, is_old};
 use super::turns::now;
 use super::waiter::{Cargo, Waiter};
 use super::{Owner, State};
@@ -195,9 +194,8 @@ impl Owner {
             .sequencer
             .turn_away(|request| matches!(request, Request::Commit(_, cargo) if cargo.id == id), now());
         self.proceed(state);
-        let client = reply.version;
         self.later(reply, async move |owner| match owner.history.versions().find(id, snapshot).await {
-            Ok(Some(commit)) => Ok(found(snapshot_of(&commit), client)),
+            Ok(Some(commit)) => Ok(found(snapshot_of(&commit))),
             Ok(None) => Ok(Answer::NotSaved(owner.history.epoch())),
             Err(error) => Err(owner.failed(error)),
         });
@@ -268,11 +266,11 @@ impl Acknowledgement {
 }
 
 /// The answer for a commit of which only the log knows.
-fn found(snapshot: Snapshot, client: ProtocolVersion) -> Answer {
+fn found(snapshot: Snapshot) -> Answer {
     Answer::Saved {
         snapshot,
         changes: Changes { to: snapshot.version, ..Changes::default() },
-        altered: is_old(client).then(|| all_pages_of(snapshot.shape)),
+        altered: None,
         read_no_stale_page: false,
     }
 }

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use pagefold_protocol::{At, Handle, ProtocolVersion, Refusal};
+use pagefold_protocol::{At, Handle, Refusal};
 
 use super::Owner;
 use super::holders::Holder;
-use super::old_writers;
 use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
 use crate::caller::Caller;
@@ -28,8 +27,7 @@ impl Owner {
                         | Turn::LockFor { .. }
                 )
         );
-        // An earlier client would never settle.
-        if takes_snapshot && reply.version >= ProtocolVersion::V6 {
+        if takes_snapshot {
             self.reader.unsettle(caller.peer);
         }
         self.work_time.count(|| match step {
@@ -95,10 +93,7 @@ impl Owner {
                 self.lock(pagefold_sequencer::Request::LockFor(roots), waiter)
             }
             Turn::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
-            Turn::Protect(mut wanted) => {
-                if old_writers::is_old(reply.version) {
-                    old_writers::keep_exact_view_in_place(&mut wanted);
-                }
+            Turn::Protect(wanted) => {
                 let (known, waiter) =
                     (wanted.seen.max(Some(wanted.snapshot)), Waiter::new(caller, reply, wanted.seen));
                 self.submit_unless_behind(
@@ -121,8 +116,7 @@ impl Owner {
                 self.later(reply, async move |owner| owner.set_aside(caller, limits, wanted).await)
             }
             CommitStep::Changed(from, to) => {
-                let client = reply.version;
-                self.later(reply, async move |owner| owner.changed(from, to, client).await)
+                self.later(reply, async move |owner| owner.changed(from, to).await)
             }
             CommitStep::Stage { batch, bases, is_new } => {
                 let charge = reply.charge.take().expect("a batch is always charged");

@@ -22,7 +22,7 @@ use pagefold_format::{PageNo, Version};
 use pagefold_history::IdLock;
 use pagefold_protocol::rows::PredicateLock;
 use pagefold_protocol::transaction::{AbortReason, Answer, HeldLock, LockName, SURELY_HELD};
-use pagefold_protocol::{Handle, ProtocolVersion, Refusal};
+use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
 use super::delivery::MOST_LOADS;
@@ -74,8 +74,6 @@ struct Grant {
 pub struct EarlierLock {
     /// When an owner last said that it was held, by this one's clock.
     confirmed: Instant,
-    /// Whether it may have lapsed, before the last commit, under an owner that kept no record of that.
-    may_be_overtaken: bool,
 }
 
 /// A grace period. It does not run out while no holder could reach the owner.
@@ -170,7 +168,6 @@ impl LockRecovery {
     fn invite(&mut self, caller: Caller, claim: EarlierLock) {
         let known = self.invited.entry(caller).or_insert(claim);
         known.confirmed = known.confirmed.min(claim.confirmed);
-        known.may_be_overtaken |= claim.may_be_overtaken;
     }
 
     fn is_last_name(&self, name: LockName) -> bool {
@@ -200,7 +197,7 @@ impl LockRecovery {
                     && self.last_grant.and_then(|grant| grant.holder).map(WriterId::from) == Some(old)
             }
         };
-        // Clients of version 4 all count as one process. Of those, only a random handle is proof enough while the older link still seems sound.
+        // Clients that have not introduced themselves all count as one process. Of those, only a random handle is proof enough while the older link still seems sound.
         let is_same = |old: WriterId| {
             old.handle == new.handle
                 && is_of_its_process(old)
@@ -294,10 +291,7 @@ impl Owner {
             && lock_recovery.invited.len() < MOST_INVITED
         {
             let confirmed = now().checked_sub(unconfirmed).ok_or_else(in_grace)?;
-            lock_recovery.invite(
-                caller,
-                EarlierLock { confirmed, may_be_overtaken: self.may_have_overtaken(unconfirmed) },
-            );
+            lock_recovery.invite(caller, EarlierLock { confirmed });
             return Ok(Answer::NotSaved(self.history.epoch()));
         }
         let may_be_displaced = is_held && unconfirmed.is_some() && lock_recovery.is_in_grace(now());
@@ -314,13 +308,6 @@ impl Owner {
         // This is also how a holder learns that its owner has been replaced.
         self.lease.check()?;
         if may_be_displaced { Err(in_grace()) } else { Ok(Answer::Reserved(is_held)) }
-    }
-
-    /// Whether the last commit came so late that a reservation which has gone unconfirmed for so long may have lapsed by
-    /// then. An owner of version 4 records no lapses, so while there may be one, the time of day has to tell.
-    fn may_have_overtaken(&self, unconfirmed: Duration) -> bool {
-        let age = Duration::from_micros(self.history.date().0.saturating_sub(self.history.head().time.0));
-        unconfirmed > age + SURELY_HELD && !self.upgrade.is_complete(ProtocolVersion::V5)
     }
 
     /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
@@ -437,7 +424,7 @@ impl Restoration<'_> {
         let history = &self.owner.history;
         history.head().version > wanted.snapshot
             && id_lock(self.caller.into(), &wanted.rows.max_rowids)
-                .is_some_and(|lock| history.has_lapsed(lock) || self.claim.may_be_overtaken)
+                .is_some_and(|lock| history.has_lapsed(lock))
     }
 
     fn try_to_restore(&self, wanted: &PredicateLock) -> Result<Result<(), Rejection>, Refusal> {

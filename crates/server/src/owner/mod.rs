@@ -15,7 +15,6 @@ mod inheritance;
 mod kept;
 mod lapses;
 mod lock_recovery;
-mod old_writers;
 mod older_changes;
 mod prepare;
 mod progress;
@@ -66,7 +65,6 @@ use self::turns::now;
 use self::waiter::{Cargo, Waiter};
 use crate::caller::{Caller, PeerId};
 use crate::expiry::FirstExpiry;
-use crate::keys::Upgrade;
 use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
 use crate::reader::{Reader, snapshot_of};
@@ -97,7 +95,6 @@ pub struct Owner {
     inheritance: Inheritance,
     lease: Arc<Lease>,
     log: Log,
-    upgrade: Upgrade,
     settings: SettingsCache,
     forces_rows: bool,
     state: StateLock,
@@ -173,7 +170,6 @@ impl Owner {
         free: PageSet,
         lease: Arc<Lease>,
         log: Log,
-        upgrade: Upgrade,
         turns: TurnSettings,
     ) -> Arc<Self> {
         let head = history.head();
@@ -231,7 +227,6 @@ impl Owner {
             inheritance,
             lease,
             log,
-            upgrade,
             settings,
             forces_rows: turns.forces_rows,
             state,

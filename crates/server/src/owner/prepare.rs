@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use pagefold_format::{Page, PageNo, PageSet, Shape};
-use pagefold_history::{MOST_LISTED_FREE, Staged, Stored, offload};
+use pagefold_history::{Staged, Stored, offload};
 use pagefold_protocol::conditions::{Bases, Conditions};
 use pagefold_protocol::protection::{MOST_BYTES_BESIDE_DISCARDED, may_discard};
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, MaxRowid, RowidAllocation, Rows};
 use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAGES, Commit};
-use pagefold_protocol::{Ids, ProtocolVersion, Refusal};
+use pagefold_protocol::{Ids, Refusal};
 use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 
 use super::Owner;
@@ -65,11 +65,6 @@ impl Owner {
             check_size(&commit, &conditions).and(check_page_size(self.history.head(), &commit))
         {
             return reply.refuse(Refusal::Invalid(complaint.into()));
-        }
-        if conditions.discarded.as_ref().is_some_and(|it| it.len() > MOST_LISTED_FREE as u64)
-            && !self.upgrade.is_complete(ProtocolVersion::V5)
-        {
-            return reply.answer(Answer::Lost(AbortReason::TooHardToFit));
         }
         // A reservation outlasts a change of the settings, since its holder could not report a loss.
         if let Some(root) = self.first_lapsed(&conditions.rows)

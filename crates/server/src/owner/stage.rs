@@ -2,16 +2,15 @@
 
 use pagefold_format::{CommitId, PageSet, PageSize, Version};
 use pagefold_history::{Staged, Staging};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::conditions::Bases;
 use pagefold_protocol::protection::{MOST_DISCARDABLE, PagesWanted};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES,
 };
-use pagefold_protocol::{ProtocolVersion, Refusal};
 
 use super::Owner;
 use super::admission::{check_disk, check_history};
-use super::old_writers::is_old;
 use super::turns::now;
 use crate::budget::Charge;
 use crate::caller::Caller;
@@ -26,7 +25,7 @@ const MOST_BUFFERED: usize = 32 << 20;
 /// A token with small limits may leave this much unsaved besides, before its next large commit has to wait.
 const UNSAVED_SLACK_BYTES: u64 = 64 << 20;
 /// A concurrent writer sees a file that is padded by fewer pages than this, which never come to exist.
-pub(super) const MOST_PADDING: u32 = 1 << 17;
+const MOST_PADDING: u32 = 1 << 17;
 
 /// How many pages are in memory at a time, to be compared with their bases.
 const BASES_AT_ONCE: usize = 64;
@@ -110,21 +109,13 @@ impl Owner {
     }
 
     /// Tells a writer that builds an index which pages others have changed meanwhile.
-    pub(super) async fn changed(
-        &self,
-        from: Version,
-        to: Version,
-        client: ProtocolVersion,
-    ) -> Result<Answer, Refusal> {
+    pub(super) async fn changed(&self, from: Version, to: Version) -> Result<Answer, Refusal> {
         if to > self.history.head().version {
             return Err(behind());
         }
         let pages =
             self.history.versions().changed(from.min(to), to).await.map_err(|error| self.failed(error))?;
         Ok(match pages {
-            Some(pages) if is_old(client) => {
-                Answer::FreePages(self.with_moved_pages(pages, from.min(to), to).await?)
-            }
             Some(pages) => Answer::FreePages(pages),
             None => Answer::Lost(AbortReason::SnapshotTooOld),
         })

@@ -363,7 +363,6 @@ impl Node {
             Arc::unwrap_or_clone(free),
             lease,
             group.log(),
-            self.groups.upgrade(),
             self.turns,
         );
         let confirm = async {

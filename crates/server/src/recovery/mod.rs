@@ -18,7 +18,7 @@ use pagefold_format::{DatabaseId, Locator, Version, words};
 use pagefold_history::{Archive, Checkpoint, DatabaseLabel, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State, Untold};
-use pagefold_protocol::{Name, ProtocolVersion, Refusal, version_4};
+use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 
 pub use self::backups::Backups;
 pub use self::borrowers::Borrowers;
@@ -58,32 +58,9 @@ pub async fn examine(groups: &Groups, archive: &Archive, database: DatabaseId) -
 }
 
 impl Node {
-    /// Fails if a command of version 4 would recover where there may be checkpoints that it can't read. It would take
-    /// those for damaged, and bring back an earlier state for good.
-    pub fn admit_old_recovery(&self, version: ProtocolVersion, request: &Request) -> Result<(), Refusal> {
-        use Request::{Examine, Inventory, ListFolders, ListPacks, NoteBackup, ReadPack, Time};
-        let is_harmless = matches!(
-            request,
-            Inventory { .. }
-                | ListPacks { .. }
-                | ListFolders
-                | ReadPack { .. }
-                | Examine(_)
-                | NoteBackup { .. }
-                | Time
-        );
-        if is_harmless
-            || version >= ProtocolVersion::V5
-            || self.upgrade.oldest_admitted() < ProtocolVersion::V5
-        {
-            return Ok(());
-        }
-        Err(Refusal::Invalid("this `pagefold` is too old to recover in this cluster; upgrade it".into()))
-    }
-
     pub async fn answer_for_recovery(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
         let store = self.archive.pack_store();
-        match version_4::read_recovery(request) {
+        match request {
             Request::Inventory { after } => {
                 let (databases, next) = self.inventory(after).await?;
                 return Ok(Answer::Databases(databases, next));

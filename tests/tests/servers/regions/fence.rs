@@ -190,23 +190,12 @@ fn a_source_that_is_recovered_in_place_waits_for_its_follower_and_is_followed_ag
     assert_eq!((names(&follower).len(), sum(&follower, "shop")), (1, 3));
 }
 
-pagefold_tests::test_previous_release!(oldest_release = 4: an_old_extension_is_not_told_to_try_a_follower_again);
-pagefold_tests::test_previous_release!(previous_release = 5: an_old_source_is_followed_resumed_and_fenced);
-
-fn an_old_extension_is_not_told_to_try_a_follower_again(old: Release) {
-    let [_source, follower] = followed();
-    let load = format!(".load {}", old.extension.display());
-    let steps = [":memory:", &load, ".open file:shop?vfs=pagefold", "DELETE FROM t"];
-    let said = String::from_utf8(follower.client("sqlite3").args(steps).output().unwrap().stderr).unwrap();
-    assert!(said.contains("denied"), "{said}");
-}
+pagefold_tests::test_previous_release!(an_old_source_is_followed_resumed_and_fenced);
 
 fn an_old_source_is_followed_resumed_and_fenced(old: Release) {
     let (mut source, follower) = (Pagefold::serve_release(&old, &[]), Pagefold::serve());
     Following::start(&source.url, &follower.url).catch_up();
     fence(&source, &follower);
-    // It keeps no seal, so this may be the fence of a promotion that is complete.
-    assert_fails(&source.url, "promote --follower-was-not-promoted", "--forget-follower");
     assert_fails(&source.url, "create shop", "fenced");
     run(&source.url, "promote --forget-follower");
     source.open("shop").run("CREATE TABLE t AS SELECT 1 AS a");
