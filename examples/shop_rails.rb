@@ -1,6 +1,6 @@
-# PAGEFOLD_WRITERS=many pagefold run --files shop.sqlite3=shop -- ruby examples/shop_rails.rb
+# PAGEFOLD_WRITERS=many pagefold run --looks-inside --files shop.sqlite3=shop -- ruby examples/shop_rails.rb
 #
-# An application needs only `pagefold run --files "$PWD/storage/production.sqlite3=shop" -- bin/rails server`.
+# An application needs only `pagefold run --looks-inside --files "$PWD/storage/production.sqlite3=shop" -- bin/rails server`.
 # Its writers then take turns.
 # With PAGEFOLD_WRITERS=many they run side by side, and each transaction needs what `retrying` does.
 require "active_record"

@@ -57,7 +57,7 @@ def drive(cluster: Cluster, name: str, plans: list[Path], seconds: float) -> lis
     """Each process's answer."""
     command: list[str | Path] = ["node", HERE / "shop.js"] if name == "node" else [sys.executable, "-B", HERE / "shop.py", name]
     if name == "run":
-        command = [cluster.program, "run", "--files=run.db=run", "--", *command]
+        command = ["env", "PAGEFOLD_LOOKS_INSIDE=1", cluster.program, "run", "--files=run.db=run", "--", *command]
     pipe = subprocess.PIPE
     processes = [
         subprocess.Popen([*command, plan], stdin=pipe, stdout=pipe, text=True, env=cluster.environment, cwd=cluster.folder)

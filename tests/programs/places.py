@@ -80,8 +80,7 @@ class Pagefold:
                 "PAGEFOLD_FILES": f"{file.name}=shop",
             }
             if file.exists():
-                self.ask("import", file, "shop")
-                file.unlink()
+                self.ask("import", "--retire", file, "shop")
             self.install(folder / "packages")
             yield lambda: self.export(file)
 

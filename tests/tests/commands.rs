@@ -235,7 +235,7 @@ fn neither_import_nor_export_replaces_what_exists() {
     drop(local(&pagefold, "file", ""));
     let before = files_of(&pagefold.path("file"));
     pagefold.open("shop").run("CREATE TABLE precious(a)");
-    assert_refused(pagefold.client(binary()).args(["import", "file", "shop"]), "exists already");
+    assert_refused(pagefold.client(binary()).args(["import", "file", "shop"]), "left as it is");
     assert_refused(pagefold.client(binary()).args(["export", "shop", "file"]), "--force");
     assert!(files_of(&pagefold.path("file")) == before);
 

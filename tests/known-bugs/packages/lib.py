@@ -113,7 +113,7 @@ def serve(port=None, *more):
 
 def under_run(files):
     """What to put before a command. With no patterns it runs on local files."""
-    return [BIN + "/pagefold", "run", "--files", files, "--"] if files else []
+    return [BIN + "/pagefold", "run", "--looks-inside", "--files", files, "--"] if files else []
 
 
 def python(code, *arguments):

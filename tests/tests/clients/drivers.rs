@@ -117,7 +117,7 @@ fn pdo_saves_no_write_before_its_late_rollback_and_then_goes_on() {
         $db->commit();"#;
     let mut php = pagefold.client(pagefold_tests::binary());
     output(
-        php.args(["run", "--files", "shop.db=shop", "--", "php", "-r", program])
+        php.args(["run", "--looks-inside", "--files", "shop.db=shop", "--", "php", "-r", program])
             .env("PAGEFOLD_WRITERS", "many"),
     );
     assert_eq!(db.number("SELECT n FROM stock"), 51 * 51);

@@ -70,7 +70,7 @@ fn the_php_example_runs_and_so_does_a_program_that_is_unchanged() {
     let folder = format!("sqlite3.extension_dir={}", extension().parent().unwrap().display());
     output(pagefold.client("php").args(["-d", &folder]).arg(example("shop.php")));
     let unchanged = r#"(new PDO("sqlite:app.db"))->exec("INSERT INTO visits VALUES ('unchanged')");"#;
-    pagefold.command(&["run", "--files", "app.db=shop", "--", "php", "-r", unchanged]);
+    pagefold.command(&["run", "--looks-inside", "--files", "app.db=shop", "--", "php", "-r", unchanged]);
     assert_eq!(visits(&pagefold), "php,unchanged");
 }
 

@@ -52,7 +52,16 @@ fn it_sees_the_header_the_schema_and_the_rows_that_another_process_has_committed
         // What a reader accepts makes no difference to a writer.
         let db = connect(&format!("{}&staleness=1h", pagefold.uri("db"))).unwrap();
         count(&db);
-        pagefold.command(&["run", "--files", "app.db=db", "--", "sqlite3", "app.db", change]);
+        pagefold.command(&[
+            "run",
+            "--looks-inside",
+            "--files",
+            "app.db=db",
+            "--",
+            "sqlite3",
+            "app.db",
+            change,
+        ]);
         db.run("BEGIN IMMEDIATE");
         assert_eq!(db.number(query), 7, "{query}");
         db.run("COMMIT");

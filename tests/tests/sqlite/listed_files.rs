@@ -24,7 +24,7 @@ fn patterns(pagefold: &Pagefold) -> String {
 
 pub fn shell(pagefold: &Pagefold, files: &str, script: &str) -> Command {
     let mut command = pagefold.client(binary());
-    command.args(["run", "--files", files, "--", "sh", "-ec", script]);
+    command.args(["run", "--looks-inside", "--files", files, "--", "sh", "-ec", script]);
     command
 }
 

@@ -18,7 +18,7 @@ const SET_UP: &str = "DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS n";
 fn on(pagefold: &Pagefold, machine: &str, program: &[&str]) -> Command {
     fs::create_dir_all(pagefold.path(machine)).unwrap();
     let mut command = pagefold.client(binary());
-    command.args(["run", "--files", "*.db=t/*"]).args(program);
+    command.args(["run", "--looks-inside", "--files", "*.db=t/*"]).args(program);
     command.current_dir(pagefold.path(machine)).env("SET_UP", SET_UP);
     command
 }
@@ -58,7 +58,45 @@ fn a_program_on_a_new_machine_finds_its_file_if_and_only_if_its_database_has_bee
 }
 
 #[test]
-fn so_does_one_that_has_yet_to_make_the_files_folder() {
+fn run_does_not_start_while_a_database_with_data_has_no_file_and_its_advice_works_as_typed() {
+    let mut pagefold = Pagefold::serve();
+    set_up(&pagefold, &["t/ann", "other"]);
+    pagefold.open("t/empty").number("SELECT count(*) FROM sqlite_schema");
+    let run = |pagefold: &Pagefold, machine: &str, files: &str, options: &[&str]| {
+        fs::create_dir_all(pagefold.path(machine)).unwrap();
+        let mut command = pagefold.client(binary());
+        command.args(["run", "--files", files]).args(options).arg("true");
+        command.current_dir(pagefold.path(machine)).env("PAGEFOLD_TIMEOUT", "2");
+        command
+    };
+    for (machine, files) in [("named", "ann.db=t/ann"), ("star", "*.db=t/*,!it's")] {
+        let said = complaint(&mut run(&pagefold, machine, files, &[]));
+        assert!(said.contains("t/ann has data") && said.contains("--looks-inside"), "{said}");
+        assert_eq!(fs::read_dir(pagefold.path(machine)).unwrap().count(), 0);
+
+        output(&mut run(&pagefold, &format!("{machine}-1"), files, &["--looks-inside"]));
+        output(&mut run(&pagefold, &format!("{machine}-2"), files, &["--never-asks"]));
+        output(run(&pagefold, &format!("{machine}-3"), files, &[]).env("PAGEFOLD_LOOKS_INSIDE", "1"));
+        complaint(run(&pagefold, &format!("{machine}-4"), files, &[]).env("PAGEFOLD_LOOKS_INSIDE", "0"));
+        let nested = ["--looks-inside", &binary().display().to_string(), "run"];
+        output(&mut run(&pagefold, &format!("{machine}-5"), files, &nested));
+
+        let advice = said.split('`').find_map(|it| it.strip_prefix("pagefold link")).unwrap();
+        let mut link = pagefold.client("sh");
+        link.args(["-ec", &format!("$0 link {advice}")]).arg(binary());
+        output(link.current_dir(pagefold.path(machine)));
+        output(&mut run(&pagefold, machine, files, &[]));
+    }
+    // A first start has nothing to lose.
+    output(&mut run(&pagefold, "first", "a.db=new,b.db=t/empty,*.db=none/*", &[]));
+
+    pagefold.stop();
+    output(&mut run(&pagefold, "named", "ann.db=t/ann", &[]));
+    assert!(complaint(&mut run(&pagefold, "star", "*.db=t/*", &[])).contains("has not said"));
+}
+
+#[test]
+fn a_program_finds_its_file_though_it_has_yet_to_make_the_files_folder() {
     let pagefold = Pagefold::serve();
     let order = "mkdir -p data
         test -e data/shop.db || sqlite3 data/shop.db 'DROP TABLE IF EXISTS t; CREATE TABLE t(n)'

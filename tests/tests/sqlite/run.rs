@@ -7,7 +7,7 @@ use pagefold_tests::{Pagefold, Sql, binary, extension, output};
 
 fn run(pagefold: &Pagefold, program: &[&str]) -> Command {
     let mut command = pagefold.client(binary());
-    command.args(["run", "--files", "app.db=shop", "--"]).args(program);
+    command.args(["run", "--looks-inside", "--files", "app.db=shop", "--"]).args(program);
     command
 }
 

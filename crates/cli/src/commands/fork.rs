@@ -3,7 +3,7 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, ensure};
 use pagefold_access::Scope;
-use pagefold_client::{Admin, At, Client, Connection, Error, Name, Purpose, Settings, Target};
+use pagefold_client::{Admin, At, Client, Connection, Error, Name, Purpose, Target};
 use pagefold_format::header::{self, Header};
 use pagefold_format::{Label, Version};
 
@@ -20,8 +20,7 @@ use crate::source::Scratch;
 /// versions from before the fork only if its scope covers the database that made them.
 ///
 /// The fork may be another tenant's, now or later. So the version is first read whole. If deleted rows have left
-/// anything in it, the fork begins with one more version, which clears that. With no token, a fork in its parent's
-/// folder, as acme/trial is in that of acme/shop, counts as the same tenant's.
+/// anything in it, the fork begins with one more version, which clears that.
 #[derive(clap::Args)]
 pub struct Args {
     /// The database to start from
@@ -36,20 +35,14 @@ pub struct Args {
 }
 
 pub fn run(Args { name, new, when, same_tenant }: Args) -> anyhow::Result<()> {
-    let settings = Settings::from_env()?;
-    let has_token = settings.token.is_some() || settings.token_file.is_some();
     // A client that has opened the parent before would ask twice if it is refused, and so be logged twice.
-    let admin = Admin::new(Client::new(settings)?);
-    if same_tenant || !has_token && folder(&new) == folder(&name) {
+    let admin = Admin::new(Client::from_env()?);
+    if same_tenant {
         admin.fork_for_same_tenant(name.as_str(), new.as_str(), when.at())?;
     } else {
         fork_without_remains(&admin, &name, &new, when.at())?;
     }
     output::print(format!("Forked {name} as {new}."))
-}
-
-fn folder(name: &Name) -> Option<&str> {
-    name.as_str().rsplit_once('/').map(|(folder, _)| folder)
 }
 
 /// The clearing is done in a fork in between. So the new name never has a version with remains as its first in sight.

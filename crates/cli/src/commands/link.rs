@@ -15,8 +15,8 @@ use crate::output;
 
 /// Give this machine a file for each database that the patterns match
 ///
-/// The file is a note, which says that the database exists. Under `pagefold run` most programs need
-/// none. Those in Go do, and so do those that find their databases by listing a folder.
+/// The file is a note, which says that the database exists. `pagefold run` needs them unless it has
+/// --looks-inside. Programs in Go need them even then, and so do those that find their databases by listing a folder.
 #[derive(clap::Args)]
 pub struct Args {
     /// Which files, as for `pagefold run`, such as '/var/tenants/*.db=tenants/*'

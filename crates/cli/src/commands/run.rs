@@ -7,7 +7,8 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
+use clap::builder::BoolishValueParser;
 use elf::ElfStream;
 use elf::abi::PT_INTERP;
 use elf::endian::AnyEndian;
@@ -33,12 +34,21 @@ const LIBRARY_FOLDERS: [&str; 2] = [".", "../lib/pagefold"];
 ///
 /// The program needs no change if it uses the system's SQLite. Its writers take turns, as on a local file,
 /// unless PAGEFOLD_WRITERS=many is set. Copy its data first, with `pagefold import --retire`.
+///
+/// It does not start while a database has data and its file is missing, since a script may have seen that and be
+/// about to set the database up again. On a new machine, run `pagefold link` first or pass --looks-inside.
 #[derive(clap::Args)]
 pub struct Args {
     /// Which files, such as app.db=shop or '/var/tenants/*.db=tenants/*,!*.cache'. A name alone is
     /// for a file in the working directory
     #[arg(long, value_name = "PATTERNS", env = "PAGEFOLD_FILES")]
     files: String,
+    // Lets a new machine start with no notes, and spares a `*` a listing of the databases at each start. Off because a
+    // script that has found a file missing before it calls `run` would set its database up again. Turn it on where
+    // `run` is the first command, as in a container or a service. See journal/looks-before-run.md.
+    /// Nothing looks for a listed file before this command, so start even if a database with data has no file here
+    #[arg(long, env = "PAGEFOLD_LOOKS_INSIDE", value_parser = BoolishValueParser::new())]
+    looks_inside: bool,
     // Lets a program in Go open a database that has no note on this machine. Off because one that does ask would
     // be told that its file is missing, and might set it up over its data. Turn it on for a program that
     // you know to open its files without looking first. See journal/listed-files.md.
@@ -50,11 +60,12 @@ pub struct Args {
     command: Vec<OsString>,
 }
 
-pub fn run(Args { files, never_asks, command }: Args) -> anyhow::Result<()> {
+pub fn run(Args { files, looks_inside, never_asks, command }: Args) -> anyhow::Result<()> {
     // Under another `pagefold run`, the same patterns go on meaning the same files.
     let outer = env::var(HOME_FOR).or_else(|_| env::var("PAGEFOLD_FILES"));
     let inherited = env::var_os(Files::HOME).filter(|_| outer.is_ok_and(|it| it == files));
-    let link = if inherited.is_some() { Files::link_from_env() } else { link_to_working_directory() };
+    let is_nested = inherited.is_some();
+    let link = if is_nested { Files::link_from_env() } else { link_to_working_directory() };
     let found = inherited.map_or_else(env::current_dir, |home| Ok(home.into()));
     let home = found.as_deref().unwrap_or(Path::new("/")).to_owned();
     let patterns = Files::new(&files, &home, link.as_deref()).map_err(anyhow::Error::msg)?;
@@ -68,6 +79,10 @@ pub fn run(Args { files, never_asks, command }: Args) -> anyhow::Result<()> {
     let mut preload = preload_library()?.into_os_string();
     if let Some(others) = env::var_os("LD_PRELOAD") {
         preload.extend([":".as_ref(), &*others]);
+    }
+    // An outer `run` has answered each look since it started.
+    if !(looks_inside || never_asks || is_nested) {
+        ensure_noted(&patterns, &files).with_context(cannot_run)?;
     }
     patterns
         .named()
@@ -87,6 +102,56 @@ pub fn run(Args { files, never_asks, command }: Args) -> anyhow::Result<()> {
         .env("LD_PRELOAD", preload)
         .exec();
     Err(anyhow!(error).context(cannot_run()))
+}
+
+/// Whatever started this command may have found a file missing, and now be about to set its database up again.
+///
+/// A refusal leaves no note, or the script's next command would be let in.
+fn ensure_noted(patterns: &Files, setting: &str) -> anyhow::Result<()> {
+    const OPTION: &str = "If nothing looks for a listed file before `pagefold run` starts, use `pagefold run --looks-inside`, \
+        or set PAGEFOLD_LOOKS_INSIDE=1";
+
+    match first_without_note(patterns) {
+        Ok(None) => Ok(()),
+        Ok(Some((name, file))) => bail!(
+            "{name} has data, but {} is missing, so a script may have taken it for new. {OPTION}. Otherwise run \
+             `pagefold link {}` in this folder, before anything looks",
+            file.display(),
+            shlex::try_quote(setting)?
+        ),
+        Err(error) => {
+            bail!("the cluster has not said whether a missing file's database has data: {error}. {OPTION}")
+        }
+    }
+}
+
+/// A database that has data, and its missing file. The cluster is not asked if the patterns name only files that are there.
+fn first_without_note(patterns: &Files) -> Result<Option<(String, PathBuf)>, pagefold_client::Error> {
+    let lacks_note = |file: &PathBuf| note::is_missing(file) && !note::is_removed(file);
+    let mut missing = Vec::new();
+    for file in patterns.named().filter(lacks_note) {
+        if let Place::Pagefold(name) = patterns.place(&file) {
+            missing.push((name, file));
+        }
+    }
+    let has_star = patterns.folders_with_star().next().is_some();
+    if missing.is_empty() && !has_star {
+        return Ok(None);
+    }
+    let asker = Asker::from_env()?;
+    if has_star {
+        missing.extend(asker.0.list()?.into_iter().filter_map(|it| {
+            let file = patterns.files_for(it.name.as_str()).find(lacks_note)?;
+            Some((it.name.to_string(), file))
+        }));
+    }
+    for (name, file) in missing {
+        // Another process of this machine may have set it up just now. That left its note first.
+        if asker.existence(&name)? == Existence::HasData && lacks_note(&file) {
+            return Ok(Some((name, file)));
+        }
+    }
+    Ok(None)
 }
 
 /// See [`Files::DOUBTS`]. Nothing is made there unless a process has a doubt. Without a place, every database needs its note.

@@ -196,7 +196,7 @@ pub fn copy(
     db.begin(Purpose::Bulk, &mut busy_handler())?;
     // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
     let is_empty = db.read(&mut page, 0, &mut busy_handler())? == 0;
-    ensure!(is_empty, "{name} exists already; choose another name, or `pagefold drop {name}` first");
+    ensure!(is_empty, "{name} exists already, and has been left as it is; choose another name");
     db.begin_write()?;
     db.write_as_copy(&pagefold_client::Admin::new(client), name.as_str())?;
 
