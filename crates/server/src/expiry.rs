@@ -9,8 +9,18 @@ use std::time::Instant;
 
 use pagefold_protocol::stopwatch::Reading;
 
+#[cfg(test)]
+thread_local! {
+    /// The stopwatch of the simulated server that this thread is running.
+    pub static SIMULATED: std::cell::Cell<Option<Reading>> = const { std::cell::Cell::new(None) };
+}
+
 /// What this process's stopwatch shows.
 pub fn reading() -> Reading {
+    #[cfg(test)]
+    if let Some(reading) = SIMULATED.get() {
+        return reading;
+    }
     static START: LazyLock<(u64, Instant)> = LazyLock::new(|| (fastrand::u64(..), Instant::now()));
     Reading { stopwatch: START.0, millis: 0 }.after(START.1.elapsed())
 }

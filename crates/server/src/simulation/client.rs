@@ -1,7 +1,7 @@
 //! Simulated clients. The real one blocks, so these speak the protocol themselves.
 //!
-//! Each page is a table with one row, which holds the id of the commit that wrote it. A transaction reads two and
-//! writes one, as pages or as rows.
+//! Each of the first pages is a table with one row, which holds the id of the commit that wrote it. A plain transaction reads two
+//! and writes one, as pages or as rows. The transactions that take turns are in `turns`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,22 +16,26 @@ use pagefold_format::{
     CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Timestamp, Version, record,
 };
 use pagefold_protocol::admin::{self, Cluster, Destination, Manage};
+use pagefold_protocol::conditions::{Base, Bases, Conditions};
 use pagefold_protocol::identity::Comparison;
-use pagefold_protocol::rows::{RangeRead, Rows};
-use pagefold_protocol::transaction::{self, Commit, Footprint, WriterHints};
-use pagefold_protocol::{Answer, At, Handle, Refusal, Request, Response, frame};
-use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use pagefold_protocol::rows::{MaxRowid, RangeRead, Rows};
+use pagefold_protocol::transaction::{self, AbortReason, Batch, Commit, Footprint, Snapshot, WriterHints};
+use pagefold_protocol::{Answer, At, Handle, Ids, Refusal, Request, Response, Setting};
 use tokio::time::{sleep, timeout};
 
+use super::link::Link;
 use super::machine::true_time;
-use super::record::{Database, Saved};
-use super::{CLIENTS, DATABASES, FAULTS_FOR, NOW, RETENTION, SERVERS, World, millis};
-use crate::reply::Peer;
+use super::record::{Database, NewRow, Saved};
+use super::{CLIENTS, DATABASES, FAULTS_FOR, NOW, RETENTION, SERVERS, Workload, World, millis};
 
-const PAGES: u32 = 6;
+/// How many pages have one row.
+pub const PAGES: u32 = 6;
+/// The roots of two tables that grow, by a row for each id that is taken.
+pub const EXACT_IDS: PageNo = PageNo(PAGES + 1);
+pub const LOOSE_IDS: PageNo = PageNo(PAGES + 2);
 const PAGE_SIZE: usize = 512;
-/// Where in a page its writer's id is.
-const STAMP: std::ops::RangeFrom<usize> = PAGE_SIZE - size_of::<CommitId>()..;
+/// Once the faults are over, no request waits this long. It is less than a forgotten reservation would last.
+const LONGEST_CALM_WAIT: Duration = Duration::from_millis(1400);
 
 /// Makes the databases, runs the clients through the faults, and reads everything back.
 pub async fn run_all(world: Arc<World>) {
@@ -45,32 +49,64 @@ pub async fn run_all(world: Arc<World>) {
         world.stormy.store(false, Relaxed);
     };
     futures::join!(calm, join_all(clients.iter_mut().map(Client::work)));
+    // Whatever is still on its way arrives first.
+    sleep(Duration::from_secs(12)).await;
+    if world.workload == Workload::TakingTurns {
+        join_all(clients.iter_mut().map(Client::work_in_calm)).await;
+    }
     join_all(clients.iter_mut().take(DATABASES).map(Client::read_back)).await;
 }
 
-struct Client {
-    number: usize,
-    world: Arc<World>,
+pub struct Client {
+    pub number: usize,
+    pub world: Arc<World>,
     database: DatabaseId,
+    /// That of the transaction in hand.
+    pub handle: Handle,
     /// The server that it takes for the owner.
     server: usize,
     link: Option<Link>,
     suspects: Vec<String>,
     /// The last commit that it was told of.
-    seen: Option<transaction::Snapshot>,
+    seen: Option<Snapshot>,
+    /// Whether nothing is wrong any more, so that each request must be answered.
+    pub is_calm: bool,
+    /// After how long it gives up waiting for a turn.
+    pub gives_up_after: Option<Duration>,
 }
 
-/// A connection. A client waits for one answer at a time, and hangs up if it does not come.
-struct Link {
-    server: usize,
-    requests: UnboundedSender<Request>,
-    responses: UnboundedReceiver<Vec<u8>>,
+/// A transaction so far.
+#[derive(Default)]
+pub struct Transaction {
+    pub snapshot: Snapshot,
+    pub epoch: Epoch,
+    pub reads: Vec<(PageNo, Page)>,
+    pub writes: Vec<PageNo>,
+    /// The row that it adds, and what that row's id rests on.
+    pub new_row: Option<(NewRow, MaxRowid)>,
+    pub form: Form,
+    /// Whether it must fail if it has lost the exclusive lock.
+    pub is_exclusive: bool,
 }
 
-impl Peer for UnboundedSender<Vec<u8>> {
-    fn send(&self, frame: &[u8]) {
-        let _ = UnboundedSender::send(self, frame.into());
-    }
+/// How a commit is sent.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Form {
+    #[default]
+    Pages,
+    Rows,
+    /// As pages, each in a batch of its own.
+    Staged,
+}
+
+/// What has come of an attempt to commit.
+#[derive(PartialEq)]
+pub enum Outcome {
+    /// It is not saved, and another attempt is worthwhile.
+    Again,
+    Lost(AbortReason),
+    /// It is saved, was refused, or will never be known of.
+    Over,
 }
 
 impl Client {
@@ -79,15 +115,22 @@ impl Client {
             number,
             world,
             database: DatabaseId(0),
+            handle: Handle(0),
             server: 0,
             link: None,
             suspects: Vec::new(),
             seen: None,
+            is_calm: false,
+            gives_up_after: None,
         }
     }
 
-    fn note<T>(&self, note: impl FnOnce(&mut Database) -> T) -> T {
+    pub fn note<T>(&self, note: impl FnOnce(&mut Database) -> T) -> T {
         note(&mut self.world.record.lock().databases[self.number % DATABASES])
+    }
+
+    pub fn count(&self, event: &'static str) {
+        *self.world.record.lock().events.entry(event).or_default() += 1;
     }
 
     async fn open(&mut self) {
@@ -98,8 +141,13 @@ impl Client {
         self.database = database;
         if self.number < DATABASES {
             self.ask(Request::Manage(database, Manage::Retain(RETENTION))).await.unwrap();
-            let (snapshot, epoch) = self.begin(At::Latest).await.unwrap();
-            self.commit(snapshot, epoch, &[], (1..=PAGES).map(PageNo).collect()).await;
+            if self.world.workload == Workload::TakingTurns {
+                self.ask(Request::Manage(database, Manage::Set(Setting::Ids(Ids::Loose)))).await.unwrap();
+            }
+            let mut first = self.begin(At::Latest).await.unwrap();
+            (first.writes, first.snapshot.shape.page_count) =
+                ((1..=LOOSE_IDS.0).map(PageNo).collect(), LOOSE_IDS.0);
+            self.commit(&mut first).await;
         }
     }
 
@@ -111,24 +159,37 @@ impl Client {
                     self.send(Request::Manage(self.database, Manage::Collect(Timestamp(u64::MAX)))).await,
                 ),
                 1..4 => drop(self.look_back().await),
+                _ if self.world.workload == Workload::TakingTurns => self.take_turn().await,
                 _ => drop(self.transact().await),
             }
         }
     }
 
-    async fn transact(&mut self) -> Option<()> {
-        let (snapshot, mut epoch) = self.begin(At::Latest).await?;
-        let first = fastrand::u32(2..PAGES);
-        let pages = [first, fastrand::u32(first + 1..=PAGES)].map(PageNo);
-        let reads = [self.read(snapshot, pages[0]).await?, self.read(snapshot, pages[1]).await?];
+    /// A timeout and a repeat would hide a writer that the owner has forgotten to wake.
+    async fn work_in_calm(&mut self) {
+        self.is_calm = true;
+        for _ in 0..12 {
+            self.take_turn().await;
+        }
+        self.is_calm = false;
+    }
+
+    pub async fn transact(&mut self) -> Option<()> {
+        let mut transaction = self.begin(At::Latest).await?;
+        let pages = two_pages();
+        self.read_into(&mut transaction, &pages).await?;
         loop {
-            epoch = self.commit(snapshot, epoch, &reads, vec![pages[fastrand::usize(..2)]]).await?;
+            transaction.writes = vec![pages[fastrand::usize(..2)]];
+            transaction.form = if fastrand::bool() { Form::Rows } else { Form::Pages };
+            if self.commit(&mut transaction).await != Outcome::Again {
+                return Some(());
+            }
         }
     }
 
     async fn look_back(&mut self) -> Option<()> {
         let time = Timestamp(true_time().0 - fastrand::u64(..2) * fastrand::u64(..5_000_000));
-        let (snapshot, _) = self.begin(At::Time(time)).await?;
+        let snapshot = self.begin(At::Time(time)).await?.snapshot.version;
         self.note(|record| record.times.push((time, snapshot)));
         sleep(millis(0..2000)).await;
         if snapshot > Version(0) {
@@ -138,41 +199,50 @@ impl Client {
     }
 
     async fn read_back(&mut self) {
-        // Whatever is still on its way arrives first.
-        sleep(Duration::from_secs(12)).await;
         self.ask(Request::Manage(self.database, Manage::Collect(Timestamp(u64::MAX)))).await.unwrap();
         self.ask(Request::Manage(self.database, Manage::Verify(At::Latest))).await.unwrap();
-        let (head, epoch) = self.begin(At::Latest).await.unwrap();
+        let Transaction { snapshot: Snapshot { version: head, .. }, epoch, .. } =
+            self.begin(At::Latest).await.unwrap();
         self.note(|record| (record.head, record.epochs) = (head, epoch.0));
         for page in 1..=PAGES {
             self.read(head, PageNo(page)).await.unwrap();
         }
+        self.read_ids_back(head).await;
     }
 
     /// It does not say what it has seen, so that freshness rests on the lease alone.
-    async fn begin(&mut self, at: At) -> Option<(Version, Epoch)> {
+    pub async fn begin(&mut self, at: At) -> Option<Transaction> {
         let writer_hints = (at == At::Latest && fastrand::bool()).then(WriterHints::default);
-        let acknowledged = self.note(|record| record.acknowledged());
-        match self
-            .step(transaction::Request::Begin { at, seen: None, writer_hints, lookups: Vec::new() })
-            .await?
-        {
-            transaction::Answer::Begun { snapshot, epoch, .. } => {
-                assert!(
-                    at != At::Latest || snapshot.version >= acknowledged,
-                    "one version: a stale snapshot"
-                );
-                Some((snapshot.version, epoch))
-            }
-            _ => None,
-        }
+        let request = transaction::Request::Begin { at, seen: None, writer_hints, lookups: Vec::new() };
+        let answer =
+            if at == At::Latest { self.take_snapshot(request).await } else { self.step(request).await };
+        let transaction::Answer::Begun { snapshot, epoch, .. } = answer? else { return None };
+        Some(Transaction { snapshot, epoch, ..Transaction::default() })
     }
 
-    async fn read(&mut self, snapshot: Version, page: PageNo) -> Option<(PageNo, Page)> {
+    /// A step whose answer has the newest version, if it has any.
+    pub async fn take_snapshot(&mut self, request: transaction::Request) -> Option<transaction::Answer> {
+        let (sent, acknowledged) = (NOW.get(), self.note(|record| record.acknowledged()));
+        let answer = self.step(request).await?;
+        if let Some(Snapshot { version, .. }) = answer.snapshot() {
+            assert!(version >= acknowledged, "one version: a stale snapshot");
+            self.note(|record| record.begins.push((sent, version)));
+        }
+        Some(answer)
+    }
+
+    pub async fn read_into(&mut self, transaction: &mut Transaction, pages: &[PageNo]) -> Option<()> {
+        for page in pages {
+            transaction.reads.push((*page, self.read(transaction.snapshot.version, *page).await?));
+        }
+        Some(())
+    }
+
+    pub async fn read(&mut self, snapshot: Version, page: PageNo) -> Option<Page> {
         match self.step(transaction::Request::Fetch { snapshot, page }).await {
             Some(transaction::Answer::Page(Some(fetched))) => {
-                self.note(|record| record.reads.push((snapshot, (page, writer(&fetched.content)))));
-                Some((page, fetched.content))
+                self.note_read(snapshot, page, &fetched.content);
+                Some(fetched.content)
             }
             Some(other) => panic!("page {page} at {snapshot}: {other:?}"),
             None => {
@@ -182,43 +252,34 @@ impl Client {
         }
     }
 
-    /// Makes one attempt, and returns the epoch for another if that is worthwhile.
-    async fn commit(
-        &mut self,
-        snapshot: Version,
-        epoch: Epoch,
-        reads: &[(PageNo, Page)],
-        writes: Vec<PageNo>,
-    ) -> Option<Epoch> {
-        let (id, sent) = (CommitId(fastrand::u128(..)), NOW.get());
-        let row = record::encode([Value::Blob(&id.0.to_le_bytes())]);
-        let cell = [&[row.len() as u8, 1], &row[..]].concat();
-        let content = btree::leaf_page(Tree::Table, &[&cell], PAGE_SIZE).unwrap();
-        let delta = |page: &PageNo| match reads.iter().find(|(number, _)| number == page) {
-            Some((_, base)) => (*page, Delta::between(base, &content)),
-            None => (*page, Delta::image(&content)),
-        };
-        let footprint = Footprint {
-            snapshot,
-            reads: reads.iter().map(|(page, _)| page.0).chain([1]).collect(),
-            allocated: writes.iter().filter(|_| reads.is_empty()).map(|page| page.0).collect(),
-            page_size: PageSize::new(PAGE_SIZE).unwrap(),
-            page_count: PAGES,
-            exact: true,
-            reshapes: reads.is_empty(),
-            ..Footprint::default()
-        };
-        let commit = Commit {
-            id,
-            epoch,
-            seen: None,
-            footprint,
-            writes: writes.iter().map(delta).collect(),
-            batches: 0,
-        };
-        let is_rows = !reads.is_empty() && id.0 % 2 == 0;
-        let step = if is_rows { as_rows(commit, reads, row) } else { transaction::Request::Commit(commit) };
-        let answer = match self.send(self.request(step)).await {
+    /// The tables of ids are checked only in the end.
+    pub fn note_read(&self, snapshot: Version, page: PageNo, content: &Page) {
+        if page.0 <= PAGES {
+            self.note(|record| record.reads.push((snapshot, (page, writer(content)))));
+        }
+    }
+
+    /// Makes one attempt.
+    pub async fn commit(&mut self, transaction: &mut Transaction) -> Outcome {
+        let id = CommitId(fastrand::u128(..));
+        let (commit, conditions) = transaction.commit(id);
+        let (snapshot, epoch) = (transaction.snapshot.version, transaction.epoch);
+        // It goes on though a batch is lost or refused, so all or nothing rests on the owner alone.
+        for (batch, bases) in transaction.batches(id) {
+            let answer = self.send(self.request(transaction::Request::StageFrom(batch, bases))).await;
+            assert!(!matches!(answer, Some(Err(Refusal::Invalid(_)))), "{answer:?}");
+            if let Some(Err(Refusal::OutOfRange(_))) = answer {
+                self.note(|record| record.expired.push((snapshot, NOW.get())));
+                return Outcome::Over;
+            }
+        }
+        let is_hasty = self.world.workload == Workload::TakingTurns && self.world.strikes(3);
+        let (sent, life) = (NOW.get(), if is_hasty { millis(0..60) } else { Duration::from_secs(120) });
+        let limit = self.world.wiring[self.server].reading().after(life);
+        let answer = match self
+            .send(self.request(transaction::Request::CommitBy(commit, conditions.into(), limit)))
+            .await
+        {
             Some(Ok(Answer::Transaction(answer))) => Some(answer),
             None | Some(Err(Refusal::Abandoned)) => {
                 let answer = self.step(transaction::Request::Resolve { id, snapshot, epoch }).await;
@@ -232,29 +293,56 @@ impl Client {
             Some(Err(Refusal::Invalid(why))) => panic!("{why}"),
             Some(Err(Refusal::NotOwner)) => {
                 self.find_owner().await;
-                return Some(epoch);
+                return Outcome::Again;
             }
             Some(_) => None,
         };
-        if let Some(transaction::Answer::NotSaved(epoch)) = answer {
-            return Some(epoch);
+        match answer {
+            Some(transaction::Answer::NotSaved(epoch)) => {
+                transaction.epoch = epoch;
+                Outcome::Again
+            }
+            Some(transaction::Answer::Expired) => {
+                self.count("commits expired");
+                Outcome::Again
+            }
+            Some(transaction::Answer::Lost(reason)) => Outcome::Lost(reason),
+            Some(transaction::Answer::Saved { snapshot: Snapshot { version, time, .. }, .. }) => {
+                assert!(
+                    !transaction.is_exclusive || version == snapshot.next(),
+                    "exclusion: a commit came before the holder's"
+                );
+                self.world.record.lock().row_commits += u64::from(transaction.form == Form::Rows);
+                if transaction.form == Form::Staged {
+                    self.count("staged commits");
+                }
+                let new_row = transaction.new_row.as_ref().map(|(row, _)| *row);
+                new_row.inspect(|(table, _)| {
+                    self.count(if *table == EXACT_IDS { "exact ids" } else { "loose ids" })
+                });
+                let reads =
+                    transaction.reads.iter().map(|(page, content)| (*page, writer(content))).collect();
+                let (expiry, answered, writes) = (sent + life, NOW.get(), transaction.writes.clone());
+                self.note(|record| {
+                    record.save(version, Saved { id, sent, expiry, answered, time, reads, writes, new_row })
+                });
+                Outcome::Over
+            }
+            _ => Outcome::Over,
         }
-        if let Some(transaction::Answer::Saved { snapshot, .. }) = answer {
-            self.world.record.lock().row_commits += u64::from(is_rows);
-            let reads = reads.iter().map(|(page, content)| (*page, writer(content))).collect();
-            self.note(|record| {
-                record.save(snapshot.version, Saved { id, sent, time: snapshot.time, reads, writes })
-            });
-        }
-        None
     }
 
-    fn request(&self, request: transaction::Request) -> Request {
-        Request::Transaction(self.database, Handle(0), request)
+    pub fn request(&self, request: transaction::Request) -> Request {
+        Request::Transaction(self.database, self.handle, request)
+    }
+
+    /// Sends a step that gets no answer, if there is a link.
+    pub fn tell(&self, notice: transaction::Request) {
+        self.link.iter().for_each(|link| link.tell(self.request(notice.clone())));
     }
 
     /// One step of a transaction that is safe to repeat. `None` if its time or version is out of range.
-    async fn step(&mut self, request: transaction::Request) -> Option<transaction::Answer> {
+    pub async fn step(&mut self, request: transaction::Request) -> Option<transaction::Answer> {
         match self.ask(self.request(request)).await {
             Ok(Answer::Transaction(answer)) => Some(answer),
             Err(Refusal::OutOfRange(_)) => None,
@@ -313,36 +401,27 @@ impl Client {
     }
 
     /// Sends a request once. `None` if no response came in time, though the request may still arrive.
-    async fn send(&mut self, request: Request) -> Option<Response> {
-        let (world, wiring) = (self.world.clone(), self.world.wiring[self.server].clone());
-        let delay = || wiring.clients_cut.lock()[self.number].saturating_sub(NOW.get()) + world.latency();
+    pub async fn send(&mut self, request: Request) -> Option<Response> {
         // A refused connection takes a moment too, or time would stand still for a client that retries.
         sleep(Duration::from_millis(1)).await;
-        let mut link = self.link.take().filter(|link| link.server == self.server).or_else(|| {
-            let (peer, responses) = mpsc::unbounded_channel();
-            Some(Link { server: self.server, requests: wiring.connect(Arc::new(peer))?, responses })
-        })?;
-        let time_limit = match request {
-            Request::Transaction(..) if world.strikes(30) => millis(0..20),
-            Request::Transaction(..) => Duration::from_millis(700),
-            _ => Duration::from_secs(4),
+        let link = self.link.take().filter(|link| link.server == self.server);
+        let mut link = link.or_else(|| Link::open(self.world.clone(), self.number, self.server))?;
+        let is_step = matches!(request, Request::Transaction(..));
+        let time_limit = match is_step {
+            true if self.is_calm => LONGEST_CALM_WAIT,
+            true if self.world.strikes(30) => millis(0..20),
+            true => Duration::from_millis(700),
+            false => Duration::from_secs(4),
         };
-        let (requests, outward) = (link.requests.clone(), delay());
-        tokio::spawn(async move {
-            sleep(outward).await;
-            let _ = requests.send(request);
-        });
-        let arrival = async {
-            let frame = link.responses.recv().await;
-            sleep(delay()).await;
-            frame
-        };
-        let frame = [&frame::GREETING[..], &timeout(time_limit, arrival).await.ok()??].concat();
+        link.ask(request);
+        let give_up = self
+            .gives_up_after
+            .filter(|_| is_step)
+            .map(|after| (after, self.request(transaction::Request::GiveUp)));
+        let response = timeout(time_limit, link.response(give_up)).await;
+        assert!(response.is_ok() || !self.is_calm, "a request was left waiting, though nothing was wrong");
+        let response = response.ok()??;
         self.link = Some(link);
-        let mut decoder = frame::Decoder::default();
-        decoder.space()[..frame.len()].copy_from_slice(&frame);
-        decoder.filled(frame.len());
-        let response: Response = decoder.frame().unwrap()?.message;
         if let Ok(Answer::Transaction(answer)) = &response {
             self.seen = answer.snapshot().or(self.seen);
         }
@@ -350,30 +429,108 @@ impl Client {
     }
 }
 
-/// The same commit, but with ranges in place of the pages that it read, and a new row for each that it wrote.
-fn as_rows(commit: Commit, reads: &[(PageNo, Page)], row: Bytes) -> transaction::Request {
-    let read = |(root, page): &(PageNo, Page)| {
-        let (tree, range) = (BTree::table(*root), KeyRange::rowid(1));
-        let digest = tree
-            .digest(&range, &Projection::Rows, &mut 1, &mut WorkBudget::UNLIMITED.on(|_| Ok(page.clone())))
-            .unwrap();
-        RangeRead { tree, range, projection: Projection::Rows, digest }
-    };
-    let change = |(root, _): &(PageNo, Delta)| Change {
-        tree: BTree::table(*root),
-        action: Action::Update,
-        rowid: 1,
-        record: row.clone(),
-    };
-    let rows = Rows {
-        ranges: reads.iter().map(read).collect(),
-        max_rowids: Vec::new(),
-        changes: commit.writes.iter().map(change).collect(),
-    };
-    let footprint = Footprint { reads: [1].into(), exact: false, ..commit.footprint };
-    transaction::Request::CommitRows(Commit { footprint, writes: Vec::new(), ..commit }, rows)
+impl Transaction {
+    /// The pages that it has read, as ranges.
+    pub fn ranges(&self) -> Vec<RangeRead> {
+        let read = |(root, page): &(PageNo, Page)| {
+            let (tree, range) = (BTree::table(*root), KeyRange::rowid(1));
+            let digest = tree
+                .digest(
+                    &range,
+                    &Projection::Rows,
+                    &mut 1,
+                    &mut WorkBudget::UNLIMITED.on(|_| Ok(page.clone())),
+                )
+                .unwrap();
+            RangeRead { tree, range, projection: Projection::Rows, digest }
+        };
+        self.reads.iter().map(read).collect()
+    }
+
+    fn base_of(&self, page: PageNo) -> Option<&Page> {
+        self.reads.iter().find(|(number, _)| *number == page).map(|(_, base)| base)
+    }
+
+    fn bases(&self, pages: &[PageNo]) -> Bases {
+        Bases(
+            pages.iter().filter_map(|page| Some((*page, Base::whole(*page, self.base_of(*page)?)))).collect(),
+        )
+    }
+
+    fn batches(&self, id: CommitId) -> Vec<(Batch, Bases)> {
+        let batch = |(page, number): (&PageNo, u32)| {
+            let (snapshot, page_size) = (self.snapshot.version, self.snapshot.shape.page_size);
+            let pages = vec![(*page, Some(page_of(id)))];
+            (Batch { attempt: id, number, snapshot, page_size, pages }, self.bases(&[*page]))
+        };
+        self.writes.iter().filter(|_| self.form == Form::Staged).zip(0..).map(batch).collect()
+    }
+
+    fn commit(&self, id: CommitId) -> (Commit, Conditions) {
+        let is_first = self.snapshot.version == Version(0);
+        let footprint = Footprint {
+            snapshot: self.snapshot.version,
+            reads: self.reads.iter().map(|(page, _)| page.0).chain([1]).collect(),
+            allocated: self.writes.iter().filter(|_| is_first).map(|page| page.0).collect(),
+            page_size: PageSize::new(PAGE_SIZE).unwrap(),
+            page_count: self.snapshot.shape.page_count,
+            exact: true,
+            reshapes: is_first,
+            ..Footprint::default()
+        };
+        let mut commit =
+            Commit { id, epoch: self.epoch, seen: None, footprint, writes: Vec::new(), batches: 0 };
+        let mut conditions = Conditions { is_exclusive: self.is_exclusive, ..Conditions::default() };
+        match self.form {
+            Form::Pages => {
+                let content = page_of(id);
+                let delta = |page: &PageNo| match self.base_of(*page) {
+                    Some(base) => (*page, Delta::between(base, &content)),
+                    None => (*page, Delta::image(&content)),
+                };
+                (commit.writes, conditions.bases) =
+                    (self.writes.iter().map(delta).collect(), self.bases(&self.writes));
+            }
+            Form::Staged => commit.batches = self.writes.len() as u32,
+            Form::Rows => {
+                let change = |action, (root, rowid)| Change {
+                    tree: BTree::table(root),
+                    action,
+                    rowid,
+                    record: row_of(id),
+                };
+                let updates = self.writes.iter().map(|root| change(Action::Update, (*root, 1)));
+                conditions.rows = Rows {
+                    ranges: self.ranges(),
+                    max_rowids: self.new_row.iter().map(|(_, max_rowid)| max_rowid.clone()).collect(),
+                    changes: updates
+                        .chain(self.new_row.iter().map(|(row, _)| change(Action::Insert, *row)))
+                        .collect(),
+                };
+                (commit.footprint.reads, commit.footprint.exact) = ([1].into(), false);
+            }
+        }
+        (commit, conditions)
+    }
 }
 
-fn writer(page: &[u8]) -> CommitId {
-    CommitId(u128::from_le_bytes(page[STAMP].try_into().unwrap()))
+/// Two of the pages that have one row, in rising order.
+pub fn two_pages() -> [PageNo; 2] {
+    let first = fastrand::u32(2..PAGES);
+    [first, fastrand::u32(first + 1..=PAGES)].map(PageNo)
+}
+
+fn row_of(id: CommitId) -> Bytes {
+    record::encode([Value::Blob(&id.0.to_le_bytes())])
+}
+
+fn page_of(id: CommitId) -> Page {
+    let row = row_of(id);
+    let cell = [&[row.len() as u8, 1], &row[..]].concat();
+    btree::leaf_page(Tree::Table, &[&cell], PAGE_SIZE).unwrap()
+}
+
+/// Who has written a cell, or a page with one.
+pub fn writer(bytes: &[u8]) -> CommitId {
+    CommitId(u128::from_le_bytes(*bytes.last_chunk().unwrap()))
 }

@@ -9,6 +9,8 @@ use pagefold_access::Scope;
 use pagefold_format::Timestamp;
 use pagefold_history::{Clock, Options};
 use pagefold_protocol::frame::Frame;
+use pagefold_protocol::identity::ProcessId;
+use pagefold_protocol::stopwatch::Reading;
 use pagefold_protocol::{ProtocolVersion, Request};
 use pagefold_store::CommitStore;
 use parking_lot::Mutex;
@@ -42,23 +44,35 @@ pub struct Wiring {
     pub clients_cut: Mutex<[Duration; CLIENTS]>,
     /// How wrong its clock is, in microseconds.
     skew: AtomicU64,
+    /// The name of its stopwatch, which is new at each start.
+    stopwatch: AtomicU64,
 }
 
 impl Wiring {
     /// Opens a connection, unless the server is dead.
-    pub fn connect(&self, peer: Arc<dyn Peer>) -> Option<mpsc::UnboundedSender<Request>> {
+    pub fn connect(
+        &self,
+        client: usize,
+        peer: Arc<dyn Peer>,
+    ) -> Option<mpsc::UnboundedSender<Frame<Request>>> {
         let (node, runtime) = self.process.lock().clone()?;
         let (sender, mut requests) = mpsc::unbounded_channel();
         runtime.spawn(async move {
             let admission_queue = Arc::<AdmissionQueue>::default();
             let mut client_session =
                 ClientSession::new(node, peer, admission_queue.clone(), &Security::default());
-            while let Some(message) = requests.recv().await {
+            client_session.process = Some(ProcessId([client as u8; 16]));
+            while let Some(frame) = requests.recv().await {
                 admission_queue.start_round();
-                client_session.handle(Frame { id: 1, length: 0, message }, ProtocolVersion::CURRENT);
+                client_session.handle(frame, ProtocolVersion::CURRENT);
             }
         });
         Some(sender)
+    }
+
+    /// What its stopwatch shows.
+    pub fn reading(&self) -> Reading {
+        Reading { stopwatch: self.stopwatch.load(Relaxed), millis: 0 }.after(NOW.get())
     }
 }
 
@@ -98,6 +112,7 @@ impl Machine {
         if self.runtime.is_none() {
             self.start();
         }
+        crate::expiry::SIMULATED.set(Some(self.wiring().reading()));
         // Its timers run up to a twentieth fast, as a real crystal never would.
         let tick = NOW.get().div_duration_f64(STEP).round() as usize;
         let steps = if tick % 40 < self.number { 2 } else { 1 };
@@ -154,6 +169,7 @@ impl Machine {
 
     fn start(&mut self) {
         let (runtime, wiring) = (paused_runtime(), self.wiring());
+        wiring.stopwatch.store(fastrand::u64(..), Relaxed);
         let cable = |store| Arc::new(Cable { world: self.world.clone(), wiring: wiring.clone(), store });
         let stores = self.world.groups.clone().map(|store| cable(store) as Arc<dyn CommitStore>);
         let start_log = |store| {

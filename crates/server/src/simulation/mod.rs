@@ -7,9 +7,11 @@
 //! `PAGEFOLD_SEEDS=0..10000 cargo test --release -p pagefold-server simulation -- --nocapture`
 
 mod client;
+mod link;
 mod machine;
 mod record;
 mod stores;
+mod turns;
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -41,9 +43,19 @@ thread_local! {
     static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
+/// What the clients do.
+#[derive(Clone, Copy, PartialEq)]
+enum Workload {
+    /// They read, and commit pages or rows. No lock keeps them from a new owner, so they find the narrowest gaps in ownership.
+    Plain,
+    /// They also lock, take ids, stage, give up, and send commits that expire soon.
+    TakingTurns,
+}
+
 /// All that outlives a server.
 struct World {
     runtime: Handle,
+    workload: Workload,
     groups: [Arc<Memory>; 2],
     packs: Arc<Objects>,
     wiring: [Arc<Wiring>; SERVERS],
@@ -110,16 +122,13 @@ fn step(runtime: &Runtime) {
     runtime.block_on(async { tokio::time::sleep(STEP).await });
 }
 
-fn simulate(seed: u64) -> Record {
-    simulate_upgrade(seed, Duration::ZERO)
-}
-
-fn simulate_upgrade(seed: u64, upgrade_from: Duration) -> Record {
+fn simulate(seed: u64, workload: Workload, upgrade_from: Duration) -> Record {
     fastrand::seed(seed);
     NOW.set(Duration::ZERO);
     let runtime = paused_runtime();
     let world = Arc::new(World {
         runtime: runtime.handle().clone(),
+        workload,
         groups: Default::default(),
         packs: Arc::new(Objects::memory()),
         wiring: Default::default(),
@@ -171,12 +180,17 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn the_promises_hold_for_every_seed() {
-    check_every_seed(simulate);
+    check_every_seed(|seed| simulate(seed, Workload::Plain, Duration::ZERO));
+}
+
+#[test]
+fn the_promises_hold_for_every_seed_while_writers_take_turns() {
+    check_every_seed(|seed| simulate(seed, Workload::TakingTurns, Duration::ZERO));
 }
 
 #[test]
 fn the_promises_hold_for_every_seed_while_an_upgrade_is_completed() {
-    check_every_seed(|seed| simulate_upgrade(seed, Duration::from_secs(3 + seed % 20)));
+    check_every_seed(|seed| simulate(seed, Workload::Plain, Duration::from_secs(3 + seed % 20)));
 }
 
 fn check_every_seed(simulate: fn(u64) -> Record) {
@@ -200,7 +214,9 @@ fn check_every_seed(simulate: fn(u64) -> Record) {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..10 {
-        assert!(simulate(seed) == simulate(seed), "seed {seed} ran differently the second time");
+    for seed in 0..20 {
+        let run =
+            || simulate(seed, [Workload::Plain, Workload::TakingTurns][seed as usize % 2], Duration::ZERO);
+        assert!(run() == run(), "seed {seed} ran differently the second time");
     }
 }

@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pagefold_format::{CommitId, PageNo, Timestamp, Version};
+use pagefold_format::{CommitId, Epoch, PageNo, Timestamp, Version};
 
+use super::client::EXACT_IDS;
 use super::{DATABASES, RETENTION};
 
 /// What a page held: the id of the commit that wrote it.
 pub type Read = (PageNo, CommitId);
+
+/// A table, and the rowid that a writer has taken there.
+pub type NewRow = (PageNo, i64);
 
 #[derive(Default, PartialEq)]
 pub struct Record {
@@ -20,6 +24,8 @@ pub struct Record {
     pub row_commits: u64,
     /// Takeovers by a standby.
     pub promotions: u64,
+    /// How often each of the rarer things has happened.
+    pub events: BTreeMap<&'static str, u64>,
 }
 
 #[derive(Default, PartialEq)]
@@ -33,6 +39,13 @@ pub struct Database {
     pub times: Vec<(Timestamp, Version)>,
     /// Each snapshot that was found to have been collected, and when.
     pub expired: Vec<(Version, Duration)>,
+    /// When each snapshot of the present was asked for, and the version that it gave.
+    pub begins: Vec<(Duration, Version)>,
+    pub holds: Vec<Hold>,
+    /// The first and the last id of each loose allocation, and who issued it.
+    pub loose_ids: Vec<(Epoch, i64, i64)>,
+    /// The rows that the tables of ids have in the end, apart from their first, and who wrote each.
+    pub inserted: BTreeMap<NewRow, CommitId>,
     pub head: Version,
     pub epochs: u64,
 }
@@ -42,9 +55,23 @@ pub struct Saved {
     pub id: CommitId,
     /// By the true clock.
     pub sent: Duration,
+    pub expiry: Duration,
+    pub answered: Duration,
     pub time: Timestamp,
     pub reads: Vec<Read>,
     pub writes: Vec<PageNo>,
+    pub new_row: Option<NewRow>,
+}
+
+/// An owner's word that nobody else changes something after a version.
+#[derive(PartialEq)]
+pub struct Hold {
+    pub client: usize,
+    pub version: Version,
+    /// `None` for the whole database.
+    pub pages: Option<Vec<PageNo>>,
+    /// By the true clock: when its holder let go, or could no longer be sure of it.
+    pub until: Duration,
 }
 
 impl Record {
@@ -89,6 +116,54 @@ impl Database {
                 "exact history: {answer} is not the last commit by {time}"
             );
         }
+        for (version, saved) in &self.saved {
+            let misses_it =
+                |(sent, snapshot): &(Duration, Version)| *sent > saved.expiry && snapshot < version;
+            assert!(
+                !self.begins.iter().any(misses_it),
+                "exactly once: version {version} took effect after it had expired"
+            );
+        }
+        self.check_holds();
+        self.check_ids();
+    }
+
+    fn check_holds(&self) {
+        for hold in &self.holds {
+            for (version, saved) in self.saved.range(hold.version.next()..) {
+                let is_covered = hold
+                    .pages
+                    .as_ref()
+                    .is_none_or(|held| held.iter().any(|page| saved.writes.contains(page)));
+                assert!(
+                    !is_covered || saved.answered >= hold.until,
+                    "exclusion: version {version} was saved under another's lock"
+                );
+            }
+        }
+    }
+
+    fn check_ids(&self) {
+        let taken = self.saved.values().filter_map(|saved| Some((saved.new_row?, saved.id)));
+        for (row, id) in taken.clone() {
+            assert_eq!(self.inserted.get(&row), Some(&id), "unique ids: {row:?} is not its writer's");
+        }
+        for (row, id) in &self.inserted {
+            let is_claimed = taken.clone().any(|own| own == (*row, *id)) || self.unknown.contains(id);
+            assert!(is_claimed, "all or nothing: {row:?} is of a commit that was not saved");
+        }
+        let is_exact = |(table, _): &NewRow| *table == EXACT_IDS;
+        assert!(
+            taken.map(|(row, _)| row).filter(is_exact).is_sorted(),
+            "exact ids: they are not in the order of their commits"
+        );
+        let exact = self.inserted.keys().copied().filter(is_exact);
+        assert!(exact.zip(2..).all(|((_, rowid), next)| rowid == next), "exact ids: there is a gap");
+        let mut issued = self.loose_ids.clone();
+        issued.sort();
+        for [(epoch, _, last), (next_epoch, next, _)] in issued.array_windows() {
+            assert!(epoch != next_epoch || last < next, "unique ids: an owner has issued {next} twice");
+        }
     }
 
     /// Whether a page can have held this at a version.
@@ -114,6 +189,7 @@ pub struct Totals {
     reads: usize,
     expired: usize,
     times: usize,
+    events: BTreeMap<&'static str, u64>,
 }
 
 impl Totals {
@@ -122,6 +198,7 @@ impl Totals {
         self.promotions += record.promotions;
         self.row_commits += record.row_commits;
         self.resolved += record.resolved;
+        record.events.iter().for_each(|(event, count)| *self.events.entry(event).or_default() += count);
         for database in &record.databases {
             self.takeovers += database.epochs - 1;
             self.commits += database.head.0;
