@@ -2,6 +2,7 @@
 
 use std::env;
 use std::ffi::{OsString, c_char, c_int, c_void};
+use std::mem::MaybeUninit;
 use std::sync::OnceLock;
 
 use pagefold_client::Files;
@@ -49,6 +50,7 @@ unsafe fn enter(error: *mut *mut c_char, routines: *const c_void) -> c_int {
     // SAFETY: SQLite passes its table and a place for a message.
     guard(ffi::ERROR, || unsafe {
         let Some(api) = Api::new(routines) else { return ffi::ERROR };
+        keep_loaded(api);
         if let Err(message) = register(api) {
             *error = api.string(&message);
             return ffi::ERROR;
@@ -61,6 +63,20 @@ unsafe fn enter(error: *mut *mut c_char, routines: *const c_void) -> c_int {
         }
         ffi::OK
     })
+}
+
+/// We keep pointers into each copy of SQLite for good. A host may unload its copy, as Node does when the last worker that uses
+/// a driver ends, so this takes a reference to that library which is never given back.
+fn keep_loaded(api: Api) {
+    let mut library = MaybeUninit::<libc::Dl_info>::uninit();
+    // SAFETY: `dladdr` takes any address, and fills `library` in if it succeeds. `RTLD_NOLOAD` loads nothing. It fails for
+    // the main program, which is never unloaded.
+    unsafe {
+        if libc::dladdr(api.as_ptr(), library.as_mut_ptr()) != 0 {
+            let flags = libc::RTLD_LAZY | libc::RTLD_NOLOAD | libc::RTLD_NODELETE;
+            libc::dlopen(library.assume_init().dli_fname, flags);
+        }
+    }
 }
 
 fn register(api: Api) -> Result<(), String> {
