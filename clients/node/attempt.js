@@ -2,14 +2,18 @@
 
 const { AsyncLocalStorage } = require("node:async_hooks");
 const path = require("node:path");
+const Driver = require("better-sqlite3");
 const { busy } = require("./errors");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
- * @typedef {{ db?: Database, refusal?: Error, wasCalled?: boolean, commits?: number, hasCommitted?: boolean, isOnStack?: boolean, outer?: Attempt, isRepeatable: boolean, offersLock: boolean, hasLock: boolean, needsLock: boolean, looksBeside?: boolean, hasEffects: boolean, deadline: number }} Attempt
+ * @typedef {{ db?: Database, refusal?: Error, wasCalled?: boolean, commits?: number, hasCommitted?: boolean, isOnStack?: boolean, outer?: Attempt, isRepeatable: boolean, offersLock: boolean, hasLock: boolean, needsLock: boolean, looksBeside?: boolean, hasReadBeside?: boolean, changes?: number, hasEffects: boolean, deadline: number }} Attempt
  */
 
 const NEEDS_LOCK = "the transaction must begin again under the lock";
+const READS_ROWS = /^(\s|\(|--.*\n|\/\*[^]*?\*\/)*(SELECT|WITH)\b[^]*\bFROM\b/i;
+const OLDER_SNAPSHOT = "this connection reads an older snapshot than the transaction's function; end its transaction or query first";
+const UNGUARDED = "the function has read its database on a second connection and lacks the lock, so its own writes are not saved";
 
 /** @type {AsyncLocalStorage<Attempt>} */
 const attempts = new AsyncLocalStorage();
@@ -63,23 +67,44 @@ function noteWrite(file, db) {
 }
 
 /**
- * Comes before a query. A commit is not validated against what a second connection to its database has read, so the function
- * begins again under the lock once it has returned.
  * @param {Database} db
+ * @param {string} pragma
  */
-function noteRead(db) {
+const ask = (db, pragma) => db.pragma(pragma, { simple: true });
+
+/** @param {Database} db */
+const changesOf = (db) => Number(db.prepare("SELECT total_changes()").pluck().get());
+
+/**
+ * Comes before a query. A commit is not validated against what a second connection to its database has read. Only the lock keeps
+ * that true, and only if it is up to date. A function without the lock begins again once it has returned.
+ * @param {Database} db
+ * @param {string} sql
+ */
+function noteRead(db, sql) {
   const attempt = attempts.getStore();
-  if (!attempt?.db || attempt.db === db || attempt.hasLock || attempt.hasEffects) return;
-  if (path.resolve(db.name) === path.resolve(attempt.db.name)) attempt.looksBeside = true;
+  if (!attempt?.db || attempt.db === db || !READS_ROWS.test(sql) || path.resolve(db.name) !== path.resolve(attempt.db.name)) return;
+  attempt.looksBeside ||= !attempt.hasLock && !attempt.hasEffects;
+  // A local file has no version.
+  const own = ask(attempt.db, "pagefold_version");
+  if (own === undefined) return;
+  attempt.hasReadBeside = true;
+  if (!attempt.hasLock) return;
+  // This takes the snapshot that the query would.
+  ask(db, "schema_version");
+  if (Number(ask(db, "pagefold_version")) < Number(own)) throw new Driver.SqliteError(OLDER_SNAPSHOT, "SQLITE_MISUSE");
 }
 
 /**
  * Comes between a call and its commit.
+ * @param {Database} db
  * @param {Attempt} attempt
  */
-function checkLock(attempt) {
+function checkLock(db, attempt) {
   attempt.needsLock ||= Boolean(attempt.looksBeside) && !attempt.hasEffects;
   if (attempt.needsLock) throw busy(NEEDS_LOCK);
+  if (!attempt.hasReadBeside || changesOf(db) === attempt.changes || (attempt.hasLock && ask(db, "pagefold_offer_lock"))) return;
+  throw attempt.hasEffects ? new Driver.SqliteError(UNGUARDED, "SQLITE_ABORT") : busy(UNGUARDED);
 }
 
-module.exports = { attempts, checkLock, isInside, noteEffects, noteRead, noteWrite, offerLock };
+module.exports = { attempts, changesOf, checkLock, isInside, noteEffects, noteRead, noteWrite, offerLock };

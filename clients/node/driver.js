@@ -6,7 +6,7 @@ const { attempts, noteRead, noteWrite } = require("./attempt");
 const { busy } = require("./errors");
 const { Beginning } = require("./places");
 const { NO_WRITE, currentRequest, turns } = require("./requests");
-const { lost, mayBeTypeORMs, standInFor, watchTypeORM } = require("./typeorm");
+const { checkNotLost, mayBeTypeORMs, noteEndOf, noteLossOf, watchTypeORM } = require("./typeorm");
 
 /**
  * @typedef {object} Transaction
@@ -22,7 +22,6 @@ const { lost, mayBeTypeORMs, standInFor, watchTypeORM } = require("./typeorm");
 
 const UNNAMED_BEGIN = /^\s*BEGIN(\s+(?:DEFERRED|IMMEDIATE))?(?:\s+TRANSACTION)?(?=\s*(;|$))/i;
 const SAVEPOINT = /^\s*SAVEPOINT\b/i;
-const RELEASE = /^\s*RELEASE\b/i;
 const COMMIT = /^\s*(COMMIT|END)\b|;\s*COMMIT[;\s]*$/i;
 const ENDING = /^\s*(COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT)\b[^;]*[;\s]*$/i;
 const PLAIN_BEGIN = /^\s*BEGIN(?!\s+(IMMEDIATE|EXCLUSIVE))[^;]*[;\s]*$/i;
@@ -142,8 +141,7 @@ function noticingLoss(db, run) {
   try {
     return run();
   } catch (error) {
-    const standIn = wasOpen && db.open && !db.inTransaction && standInFor(db);
-    if (standIn) exec.call(db, standIn), lost.add(db);
+    if (wasOpen && !db.inTransaction) noteLossOf(db);
     throw error;
   }
 }
@@ -157,16 +155,13 @@ function noticingLoss(db, run) {
  * @param {(sql: string) => R} run
  */
 function watch(db, sql, isPrograms, run) {
-  if (!NO_WRITE.test(sql)) noteWrite(db.name, db);
+  if (!NO_WRITE.test(sql)) checkNotLost(db), noteWrite(db.name, db);
   const hasEnded = enclosed.has(db) && !db.inTransaction && !haveSteppedOut.has(db) && (enclosed.get(db) !== makeTransaction || isPagefold(db));
   if (hasEnded && (!NO_WRITE.test(sql) || SAVEPOINT.test(sql) || (!isPrograms && sql.startsWith("BEGIN")))) {
     throw new Database.SqliteError("the transaction has ended, so this write would be saved without the rest", "SQLITE_ABORT");
   }
   if (COMMIT.test(sql) && enclosed.has(db) && enclosed.get(db) === attempts.getStore()) {
     throw new TypeError("a transaction's function can't commit; that is done once it has returned");
-  }
-  if (lost.has(db) && db.inTransaction && (!NO_WRITE.test(sql) || COMMIT.test(sql) || RELEASE.test(sql))) {
-    throw busy("an earlier error has rolled the whole transaction back, and nothing of it is saved");
   }
   const request = currentRequest();
   if (transactions().get(db)?.isAbandoned && !ENDING.test(sql)) db.exec("ROLLBACK");
@@ -177,7 +172,6 @@ function watch(db, sql, isPrograms, run) {
   if (state.isLocking) lengthenWait(db);
   if (transaction) transaction.mayMakeWay = false;
   for (const [other, its] of open) if (other !== db && other.name === db.name) makeWay(other, its);
-  // TypeORM would roll back the whole transaction if a SAVEPOINT were busy.
   if (transaction?.beginning?.hasAwaited() && !ENDING.test(sql)) takeLock(db);
   const beginning = transaction ? transaction.beginning : isPrograms && couldLoseOthers(db, sql) ? new Beginning() : undefined;
   const takesLock = !transaction && beginning?.takesLock;
@@ -213,7 +207,7 @@ function noteBegin(db, sql, known) {
  */
 function noteEnd(db, beginning) {
   beginning?.end();
-  lost.delete(db);
+  noteEndOf(db);
   if (open.delete(db)) for (const wake of sleepers) wake();
 }
 
@@ -239,7 +233,7 @@ for (const name of ["run", "get", "all", "iterate"]) {
   statements[name] = function (...values) {
     const { database, source } = this;
     lookForTypeORM(database, source);
-    if (this.reader && this.readonly) return noteRead(database), noticingLoss(database, () => method.apply(this, values));
+    if (this.reader && this.readonly) return noteRead(database, source), noticingLoss(database, () => method.apply(this, values));
     return watch(database, source, programsStatements.has(this), (sql) => method.apply(sql === source ? this : database.prepare(sql), values));
   };
 }

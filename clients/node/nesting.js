@@ -1,97 +1,140 @@
-// TypeORM makes a transaction a savepoint of whichever is open. That is right only for the code that the open one runs.
-// This tells that code from the rest, and has the rest wait.
+// One connection has one transaction, with a savepoint for each that is nested. This keeps those levels, and has each statement
+// wait until its own level is the innermost. Nothing is then saved or undone with a transaction that it is no part of.
 
-const { AsyncLocalStorage, createHook } = require("node:async_hooks");
 const { busy } = require("./errors");
 
-/**
- * @typedef {{ mayGo: () => boolean, wake: () => void, since: number, timeout: number }} Waiter
- */
+const LONGEST_WAIT_MS = 10_000;
+const IN_THE_WAY =
+  "another caller's transaction has stayed open on the connection for 10 s; if that awaits this write, give it the transaction's manager";
 
-const STILL_OPEN = "another caller's transaction has stayed open on the connection, and this one could be rolled back with it";
-// A transaction can also end unseen.
-const LONGEST_SLEEP_MS = 100;
+/** @typedef {{ home: () => Level, admit: (level: Level) => void, reject: (error: unknown) => void, timer?: NodeJS.Timeout, since: number }} Waiter */
 
-/**
- * The owners of the transactions that the running code is inside.
- * @type {AsyncLocalStorage<object[]>}
- */
-const enclosing = new AsyncLocalStorage();
-/** @type {object[] | undefined} */
-let handedOn;
-const handOn = createHook({ init() {}, before: () => handedOn && enclosing.enterWith(handedOn) });
+/** A transaction or a savepoint. The one with no parent stands for no transaction. */
+class Level {
+  /** @type {"saved" | "undone" | undefined} */
+  end;
+  /** Its owner has asked for its rollback, or has been told that its commit has failed. */
+  isGivenUp = false;
+  /** @type {Set<Waiter>} */
+  waiters = new Set();
+  lastMoved = 0;
 
-/**
- * Has the code that awaits a transaction's start go on inside these. `enterWith` alone would reach the caller's callers too.
- * @param {object[]} owners
- * @param {() => Promise<unknown>} start
- */
-function goOnInside(owners, start) {
-  handOn.enable();
-  return enclosing.run(owners, () => new Promise((resolve, reject) => {
-    start().then((value) => {
-      queueMicrotask(() => (handedOn = owners));
-      resolve(value);
-      queueMicrotask(() => (handedOn = undefined));
-    }, reject);
-  }));
+  /**
+   * @param {Levels} levels
+   * @param {Level} [parent]
+   * @param {object} [owner]
+   */
+  constructor(levels, parent, owner) {
+    this.levels = levels;
+    this.parent = parent;
+    this.owner = owner;
+    /** @type {number} */
+    this.depth = parent ? parent.depth + 1 : 0;
+  }
+
+  /** @returns {Level} */
+  get outermost() {
+    return this.parent?.depth ? this.parent.outermost : this;
+  }
 }
 
-/** The steps that wait for another caller's transaction on one connection, oldest first. */
-class Line {
-  /**
-   * By kind. Of each, only the first is asked whether it may go as the line moves.
-   * @type {Map<object, Set<Waiter>>}
-   */
-  #waiters = new Map();
-  #lastMoved = 0;
-  /** @type {NodeJS.Timeout | undefined} */
-  #timer;
+/** The open levels of one connection. */
+class Levels {
+  none = new Level(this);
+  innermost = this.none;
+  /** The program has sent a COMMIT of its own, as a migration does before VACUUM. */
+  hasSteppedOut = false;
+  /** A statement has been admitted, and has yet to run. */
+  #isTaken = false;
 
-  /** Comes when a transaction may have ended. */
-  move() {
-    /** @type {Waiter | undefined} */
-    let oldest;
-    for (const [first] of this.#waiters.values()) if (first.since < (oldest?.since ?? Infinity) && first.mayGo()) oldest = first;
-    if (oldest) this.#lastMoved = performance.now();
-    oldest?.wake();
+  /** @param {import("better-sqlite3").Database} db */
+  constructor(db) {
+    this.db = db;
+  }
+
+  /**
+   * Gives the level of a statement once that is the innermost. The caller then runs the statement, and calls `letNextGo`.
+   * It is busy if the line for that level stands still for 10 s.
+   * @param {() => Level} home Is asked again if its level ends meanwhile, and may throw.
+   * @returns {Promise<Level>}
+   */
+  turn(home) {
+    return new Promise((admit, reject) => {
+      this.noticeEnd();
+      this.#enqueue({ home, admit, reject, since: performance.now() });
+      this.#move();
+    });
+  }
+
+  letNextGo() {
+    this.#isTaken = false;
+    this.noticeEnd();
+  }
+
+  /** @param {object} owner */
+  open(owner) {
+    return (this.innermost = new Level(this, this.innermost, owner));
+  }
+
+  /**
+   * Ends a level, and all inside it.
+   * @param {Level} level
+   * @param {"saved" | "undone"} end
+   */
+  close(level, end) {
+    const waiters = [];
+    for (; this.innermost.parent && !level.end; this.innermost = this.innermost.parent) {
+      this.innermost.end = end;
+      waiters.push(this.innermost.waiters);
+    }
+    for (const line of waiters) for (const waiter of line) line.delete(waiter), this.#enqueue(waiter);
+    this.#move();
+  }
+
+  /** An error, or a statement that went past TypeORM, may have ended the whole transaction. */
+  noticeEnd() {
+    this.hasSteppedOut &&= !this.db.inTransaction && this.innermost !== this.none;
+    if (this.db.inTransaction || this.hasSteppedOut) this.#move();
+    else this.rollBackAll();
+  }
+
+  rollBackAll() {
+    if (this.innermost === this.none) return this.#move();
+    try {
+      // The extension refuses writes until it has heard a ROLLBACK.
+      if (this.db.open) this.db.exec(this.db.inTransaction ? "ROLLBACK" : "BEGIN; ROLLBACK");
+    } finally {
+      this.close(this.innermost.outermost, "undone");
+    }
   }
 
   /** @param {Waiter} waiter */
-  #isLate = ({ since, timeout }) => performance.now() > Math.max(since, this.#lastMoved) + timeout;
-
-  /** Wakes those that are late, and of each kind the first that may go. */
-  #look() {
-    for (const alike of this.#waiters.values()) {
-      [...alike].find((it) => it.mayGo())?.wake();
-      for (const waiter of alike) if (this.#isLate(waiter)) waiter.wake();
+  #enqueue(waiter) {
+    clearTimeout(waiter.timer);
+    try {
+      const level = waiter.home();
+      const look = () => {
+        const left = Math.max(waiter.since, level.lastMoved) + LONGEST_WAIT_MS - performance.now();
+        if (left > 0) waiter.timer = setTimeout(look, Math.ceil(left));
+        else level.waiters.delete(waiter), waiter.reject(busy(IN_THE_WAY));
+      };
+      level.waiters.add(waiter);
+      if (this.#isTaken || level !== this.innermost) look();
+    } catch (error) {
+      waiter.reject(error);
     }
   }
 
-  /**
-   * Calls `attempt` whenever it may go, until that says that it has. It is busy if the line stands still for the timeout.
-   * @param {object} kind
-   * @param {() => boolean} mayGo
-   * @param {() => Promise<boolean>} attempt
-   * @param {number} timeout
-   */
-  async wait(kind, mayGo, attempt, timeout) {
-    const waiter = { mayGo, wake() {}, since: performance.now(), timeout };
-    const alike = this.#waiters.get(kind) ?? new Set();
-    if (this.#waiters.size === 0) this.#timer = setInterval(() => this.#look(), LONGEST_SLEEP_MS);
-    this.#waiters.set(kind, alike.add(waiter));
-    try {
-      while (!(mayGo() && (await attempt()))) {
-        if (this.#isLate(waiter)) throw busy(STILL_OPEN);
-        await new Promise((resolve) => (waiter.wake = () => resolve(undefined)));
-      }
-    } finally {
-      alike.delete(waiter);
-      if (alike.size === 0) this.#waiters.delete(kind);
-      if (this.#waiters.size === 0) clearInterval(this.#timer);
-      this.move();
-    }
+  #move() {
+    const level = this.innermost;
+    const [first] = level.waiters;
+    if (this.#isTaken || !first) return;
+    this.#isTaken = true;
+    level.lastMoved = performance.now();
+    level.waiters.delete(first);
+    clearTimeout(first.timer);
+    first.admit(level);
   }
 }
 
-module.exports = { Line, enclosing, goOnInside };
+module.exports = { Level, Levels };

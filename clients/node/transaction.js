@@ -3,7 +3,7 @@
 
 const { setTimeout: sleep } = require("node:timers/promises");
 const { isAsyncFunction, isGeneratorFunction, isPromise } = require("node:util").types;
-const { attempts, checkLock, isInside, noteWrite, offerLock } = require("./attempt");
+const { attempts, changesOf, checkLock, isInside, noteWrite, offerLock } = require("./attempt");
 const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions } = require("./driver");
 const { busy, isBusy, partlySaved } = require("./errors");
 const { beginUnlessHindered, isHindered, pause } = require("./hindered");
@@ -123,7 +123,7 @@ function rollBack(db, attempt) {
  */
 function call(db, work, attempt) {
   Object.assign(transactions().get(db) ?? {}, { attempt });
-  Object.assign(attempt, { db, commits: commitsOf(db), wasCalled: true, isOnStack: true, hasEffects: !attempt.isRepeatable });
+  Object.assign(attempt, { db, commits: commitsOf(db), changes: changesOf(db), wasCalled: true, isOnStack: true, hasEffects: !attempt.isRepeatable });
   if (attempt.offersLock) offerLock(db, true);
   try {
     return work();
@@ -153,7 +153,7 @@ async function atOnce(db, work, attempt, briefly) {
       if (isPromise(result)) result.catch(() => {});
       throw attempt.refusal;
     }
-    checkLock(attempt);
+    checkLock(db, attempt);
     enclosed.delete(db);
     db.exec("COMMIT");
     return result;
@@ -188,7 +188,7 @@ async function inKnex(knex, work, attempt) {
     beginUnlessHindered(connection, () => briefly(() => connection.exec(beginning(attempt))));
     const result = await call(connection, () => work(trx), attempt);
     while (!attempt.hasLock && mustWait(connection, attempt)) await nextEnd();
-    checkLock(attempt);
+    checkLock(connection, attempt);
     return result;
   };
   try {

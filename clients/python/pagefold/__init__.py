@@ -14,7 +14,7 @@ from datetime import datetime
 from typing import Any, ParamSpec, TypeVar, cast, overload
 from urllib.parse import quote, urlencode
 
-from . import _attempt, _cursors, _locking, _spooling
+from . import _attempt, _autocommit, _cursors, _locking, _spooling
 from ._attempt import AlreadySavedError, is_busy, note_effects
 from ._load import EXTENSION, load
 from ._locking import lock_transactions, reading
@@ -71,6 +71,8 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
     It waits up to `timeout` seconds for the lock, and is called once. One that is `repeatable` runs beside other writers, and is
     called again after a busy error. It must change nothing but the database, and use up none of its inputs.
     """
+    # SQLAlchemy's pool gives a proxy.
+    db = getattr(db, "dbapi_connection", db)
     leftovers = _cursors.Leftovers(db)
 
     def run(attempt: _attempt.Attempt) -> _T:
@@ -109,7 +111,8 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
             if db.in_transaction:
                 db.execute("ROLLBACK")
 
-    return _attempt.transact(run, timeout, repeatable)
+    with _autocommit.taken_over(db):
+        return _attempt.transact(run, timeout, repeatable)
 
 
 def _commits(db: sqlite3.Connection) -> int | None:

@@ -4,6 +4,7 @@ Nothing can tell what a lost call has used up. See journal/functions-run-once.md
 """
 
 import random
+import re
 import secrets
 import sqlite3
 import threading
@@ -12,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from types import CoroutineType, GeneratorType
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from . import _bound, _locking, _threads
 from ._load import take_commits
@@ -24,6 +25,10 @@ _LONGEST_PAUSE = 0.1
 _OFFER = "PRAGMA pagefold_offer_lock"
 
 ROLLED_BACK = "the transaction has ended inside its function, as when a caught error has rolled it back, and nothing is saved"
+
+_READS_ROWS = re.compile(_locking.COMMENTS + r"(\(\s*)*(SELECT|WITH)\b.*\bFROM\b", re.IGNORECASE | re.DOTALL)
+_OLDER_SNAPSHOT = "this connection reads an older snapshot than the transaction's function; end its transaction or query first"
+_UNGUARDED = "the function has read its database on a second connection and lacks the lock, so its own writes are not saved"
 
 # The attempts that the running code is part of, from the outside in.
 _lineage: ContextVar[tuple["Attempt", ...]] = ContextVar("pagefold_attempts", default=())
@@ -38,6 +43,13 @@ class _NeedsLock(BaseException):
 
 class AlreadySavedError(sqlite3.OperationalError):
     """The transaction is saved, and a statement after its commit has failed. That one's error is the cause."""
+
+
+class Connection(sqlite3.Connection):
+    def __init__(self, database: str, *arguments: Any, **options: Any) -> None:
+        super().__init__(database, *arguments, **options)
+        #: What it reads is meant to be old, and never changes.
+        self.opens_past = bool(re.search(r"[?&](at|version)=", str(database)))
 
 
 class Attempt:
@@ -56,7 +68,8 @@ class Attempt:
         self.helpers = _threads.Helpers()
         self._has_effects = self._is_over = False
         self._thread = threading.get_native_id()
-        self._usual_wait_ms = 0
+        self._usual_wait_ms = self._changes = 0
+        self._has_read_beside = False
 
     def begin_statement(self, db: sqlite3.Connection) -> str:
         """What begins its transaction on `db`."""
@@ -97,6 +110,7 @@ class Attempt:
         self._whole.note_progress()
         self.was_called = self._is_calling = True
         self._has_effects |= not self.is_repeatable
+        self._changes = getattr(self.db, "total_changes", 0)
         if self.db is not None and self._offers_lock:
             self.helpers.connection = self.db
             self.helpers.offer = int(_locking.ask(self.db, _OFFER) or 0)
@@ -113,6 +127,22 @@ class Attempt:
         before_commit(self.db)
         _count_commits()
         return result
+
+    def is_beside(self, db: sqlite3.Connection) -> bool:
+        """Whether the function is under way, and that is a second connection to the present of its database."""
+        if not self._is_calling or self.has_committed or self.db is None or self.db is db or getattr(db, "opens_past", False):
+            return False
+        return _locking.share_database(self.db, db)
+
+    def check_guarded(self) -> None:
+        """A commit is not validated against what a second connection has read. Only the lock keeps that true."""
+        if self.db is None or not self._has_read_beside or self.db.total_changes == self._changes:
+            return
+        # A connection learns that its lock has given way as its next statement starts.
+        if not (self.has_lock and _locking.ask(self.db, "SELECT 1") and _locking.ask(self.db, _OFFER)):
+            raise _locking.busy(_UNGUARDED) if self.can_repeat() else sqlite3.OperationalError(_UNGUARDED)
+        if not self.helpers.offer:
+            _locking.ask(self.db, f"{_OFFER} = off")
 
     def end(self) -> None:
         """It has committed, so whatever follows is no part of it."""
@@ -153,11 +183,6 @@ def _helpers() -> list[_threads.Helpers]:
 
 def current() -> Attempt | None:
     return next(reversed(_attempts()), None)
-
-
-def is_being_repeated(earlier: Attempt | None) -> bool:
-    """Whether the running code is in a later call of the same function."""
-    return earlier is not None and any(it is not earlier and it._whole is earlier._whole for it in _attempts())
 
 
 def _count_commits() -> None:
@@ -225,15 +250,30 @@ def note_use(db: sqlite3.Connection, *, may_unwind: bool = True) -> None:
     So it begins again under the lock: at once if it `may_unwind`, and otherwise before its commit.
     """
     for attempt in _attempts():
-        is_exposed = attempt._is_calling and not (attempt.has_lock or attempt.has_committed or attempt._whole.looks_beside)
-        if is_exposed and attempt.db is not None and attempt.db is not db and _locking.share_database(attempt.db, db):
+        if not (attempt.has_lock or attempt._whole.looks_beside) and attempt.is_beside(db):
             attempt._whole.looks_beside = True
             if may_unwind:
                 _lock([attempt])
 
 
+def check_read(db: sqlite3.Connection, sql: str) -> None:
+    """Comes between a statement and its rows. The lock guards those of a second connection only if they are up to date."""
+    for attempt in _attempts():
+        if attempt.db is not None and attempt.db is not db and _READS_ROWS.match(sql) and attempt.is_beside(db):
+            attempt._has_read_beside = True
+            if attempt.has_lock and _version(db) < _version(attempt.db):
+                raise sqlite3.ProgrammingError(_OLDER_SNAPSHOT)
+
+
+def _version(db: sqlite3.Connection) -> int:
+    return int(_locking.ask(db, "PRAGMA pagefold_version") or 0)
+
+
 def before_commit(db: sqlite3.Connection | None) -> None:
-    _lock([it for it in _attempts() if it.db is db and it._whole.looks_beside and not it.has_committed])
+    own = [it for it in _attempts() if it.db is db and not it.has_committed]
+    _lock([it for it in own if it._whole.looks_beside])
+    for attempt in own:
+        attempt.check_guarded()
 
 
 def check_open(db: sqlite3.Connection) -> None:

@@ -11,11 +11,11 @@ from typing import Any, Self
 
 from sqlalchemy import event
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
-from sqlalchemy.engine import URL
+from sqlalchemy.engine import URL, Engine
 from sqlalchemy.orm import Session
 from sqlalchemy.pool import Pool, QueuePool
 
-from . import _attempt, _locking, uri
+from . import _attempt, _autocommit, _locking, uri
 from ._locking import COMMENTS
 
 _SETS_FOREIGN_KEYS = re.compile(COMMENTS + r"PRAGMA\W+(\w+\W+)?foreign_keys\b[^=(]*[=(]", re.IGNORECASE)
@@ -38,8 +38,6 @@ class _Transaction:
     was_open: bool = False
     #: The error that has rolled that back.
     ended_by: BaseException | None = None
-    #: The call of a function in which we began SQLite's.
-    begun_in: _attempt.Attempt | None = None
 
 
 _transactions: dict[sqlite3.Connection, _Transaction] = {}
@@ -57,11 +55,6 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
             if sql.startswith("ROLLBACK"):
                 return sql
             raise _attempt.ended_by(transaction.ended_by)
-        if not transaction.has_written and _attempt.is_being_repeated(transaction.begun_in):
-            # A second session has kept the snapshot of a lost call.
-            db.rollback()
-            _locking.forget(db)
-            transaction.begun_in = None
         transaction.was_open = db.in_transaction and (transaction.is_block or transaction.has_written)
         transaction.has_written = transaction.has_written or _locking.is_write(sql) or bool(_BEGINS_ON_A_FILE.match(sql))
         if transaction.is_early and _SETS_FOREIGN_KEYS.match(sql):
@@ -70,7 +63,6 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
         elif not (db.in_transaction or _STANDS_ALONE.match(sql)):
             with _locking.naming(transaction.name) if transaction.name else nullcontext():
                 _locking.begin(db, may_only_read=not (transaction.is_block or _locking.is_write(sql)))
-            transaction.begun_in = _attempt.current()
         transaction.is_early = transaction.is_early and not _BEGINS_ON_A_FILE.match(sql)
     sql = _attempt.prepare(db, sql)
     if transaction and transaction.name == "concurrent" and _locking.is_write(sql) and not _locking.has_lock(db):
@@ -88,10 +80,10 @@ def _changes_foreign_keys(db: sqlite3.Connection, sql: str) -> bool:
 
 def _commit(db: sqlite3.Connection) -> None:
     try:
-        db.commit()
+        _autocommit.commit(db)
     except sqlite3.Error:
         # SQLite keeps a refused transaction open, but SQLAlchemy takes it for ended and pools it.
-        db.rollback()
+        _autocommit.rollback(db)
         raise
 
 
@@ -104,13 +96,15 @@ class _Cursor(sqlite3.Cursor):
     """A program can also go past SQLAlchemy, to the driver's own connection."""
 
     def execute(self, sql: str, parameters: Any = (), /) -> Self:
-        return super().execute(_prepare(self.connection, sql), parameters)
+        super().execute(_prepare(self.connection, sql), parameters)
+        _attempt.check_read(self.connection, sql)
+        return self
 
     def executemany(self, sql: str, parameters: Any, /) -> Self:
         return super().executemany(_prepare(self.connection, sql), parameters)
 
 
-class _Connection(sqlite3.Connection):
+class _Connection(_attempt.Connection):
     def cursor(self, factory: Any = _Cursor) -> Any:
         return super().cursor(factory)
 
@@ -169,6 +163,11 @@ class Dialect(SQLiteDialect_pysqlite):
     def get_pool_class(cls, url: URL) -> type[Pool]:
         return QueuePool
 
+    @classmethod
+    def engine_created(cls, engine: Engine) -> None:
+        # A `creator` or a `connect` listener may set the mode too.
+        event.listen(engine, "checkout", lambda db, *_: _autocommit.take_over(db))
+
     def create_connect_args(self, url: URL) -> tuple[list[str], dict[str, Any]]:
         if not url.database or url.host:
             raise ValueError("name the database after three slashes, as in sqlite+pagefold:///shop")
@@ -197,11 +196,13 @@ class Dialect(SQLiteDialect_pysqlite):
 
     def do_begin(self, dbapi_connection: Any) -> None:
         db = unwrap(dbapi_connection)
-        if db.isolation_level is not None:
+        if db.isolation_level is not None and not _autocommit.mode(db):
             _transactions[db] = _Transaction(is_early=not db.in_transaction)
 
     def do_execute(self, cursor: Any, statement: str, parameters: Any, context: Any = None) -> None:
         cursor.execute(_before(cursor, statement, context), parameters)
+        if not isinstance(cursor, _Cursor):
+            _attempt.check_read(cursor.connection, statement)
 
     def do_execute_no_params(self, cursor: Any, statement: str, context: Any = None) -> None:
         self.do_execute(cursor, statement, (), context)
@@ -222,7 +223,7 @@ class Dialect(SQLiteDialect_pysqlite):
 
     def do_rollback(self, dbapi_connection: Any) -> None:
         _end(unwrap(dbapi_connection))
-        dbapi_connection.rollback()
+        _autocommit.rollback(unwrap(dbapi_connection))
 
     def do_close(self, dbapi_connection: Any) -> None:
         _end(unwrap(dbapi_connection))

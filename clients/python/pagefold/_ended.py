@@ -19,7 +19,7 @@ _TO_SAVEPOINT = re.compile(r"\bTO\b", re.IGNORECASE)
 _FAULTS = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_INTERRUPT, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_ABORT)
 
 
-class Connection(sqlite3.Connection):
+class Connection(_attempt.Connection):
     _ended_by: sqlite3.Error | None = None
     #: The program has been told that its commit has failed, or has begun by a savepoint and will send no `ROLLBACK`.
     _is_exempt = False

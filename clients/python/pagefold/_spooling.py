@@ -1,27 +1,21 @@
 """Cursors that can put the rest of their rows aside, which ends their statements.
 
-A query with rows left keeps its connection on an old snapshot, where a write can be busy once anybody else has committed. A write
-with rows left has not been saved yet.
+A write with rows left has not been saved yet. Django's `iterator()` leaves a query open, which would keep the connection on an
+old snapshot, where its writes can be busy.
 """
 
 import itertools
-import math
 import pickle
 import re
 import sqlite3
 import tempfile
 from collections import deque
 from typing import IO, Any, Self
-from weakref import WeakSet
 
 from . import _attempt, _ended, _locking
 
 _ROWS_IN_A_BATCH = 1000
 _BYTES_IN_MEMORY = 2 << 20
-# A query may have no end.
-_MOST_BYTES = 256 << 20
-# The extension says this of a write that was refused the lock before it did anything.
-_OVERTAKEN = "another writer has committed since this one began"
 _RETURNING = re.compile(r"\bRETURNING\b", re.IGNORECASE)
 
 
@@ -36,21 +30,20 @@ class SpoolingCursor(sqlite3.Cursor):
     _rest: deque[deque[Any] | int | Exception] | None = None
     _file: IO[bytes] | None = None
 
-    def put_rest_aside(self, most_bytes: float = math.inf) -> None:
+    def put_rest_aside(self) -> None:
         """Ends its query. The rows are still there to be fetched."""
         rest = self._rest = self._rest or deque()
         try:
-            while most_bytes > 0 and (rows := self._take(_ROWS_IN_A_BATCH)):
+            while rows := self._take(_ROWS_IN_A_BATCH):
                 try:
                     batch = pickle.dumps(rows)
                 except Exception:  # A converter may make any kind of value.
                     rest.append(rows)
-                    most_bytes -= _BYTES_IN_MEMORY
                     continue
                 if not (file := self._file):
                     file = self._file = _File(_BYTES_IN_MEMORY)
                 place = file.seek(0, 2)
-                most_bytes -= file.write(batch)
+                file.write(batch)
                 rest.append(place)
         except Exception as error:
             rest.append(error)
@@ -99,51 +92,27 @@ class SpoolingCursor(sqlite3.Cursor):
 
 class _Cursor(SpoolingCursor, _ended.Cursor):
     def execute(self, sql: str, parameters: Any = (), /) -> Self:
-        db, others = self.connection, self._leave()
+        db = self.connection
+        self.forget_rest()
         _attempt.note_use(db)
-        was_outside = not db.in_transaction
-        try:
-            super().execute(sql, parameters)
-        except sqlite3.OperationalError as error:
-            is_busy = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
-            if not (was_outside and others and is_busy and _OVERTAKEN in (_locking.ask(db, "PRAGMA pagefold_error") or "")):
-                raise
-            # The driver may have begun a transaction for it, which is still empty.
-            db.rollback()
-            while others:
-                others.pop().put_rest_aside(_MOST_BYTES)
-            super().execute(sql, parameters)
+        super().execute(sql, parameters)
+        _attempt.check_read(db, sql)
         if self.description and not db.in_transaction and _RETURNING.search(sql) and _locking.is_write(sql):
             # SQLite gives the rows first, and would not commit until the last had been fetched.
             self._rest = deque(filter(None, [self._take(None)]))
-        elif self.description and isinstance(db, Connection) and db.has_one_thread:
-            others.add(self)
         return self
 
     def executemany(self, sql: str, parameters: Any, /) -> Self:
-        self._leave()
+        self.forget_rest()
         return super().executemany(sql, parameters)
 
     def close(self) -> None:
         super().close()
-        self._leave()
-
-    def _leave(self) -> WeakSet[SpoolingCursor]:
-        """Its statement is over. Returns the connection's other cursors that may have rows left."""
         self.forget_rest()
-        assert isinstance(self.connection, Connection)
-        self.connection.open_cursors.discard(self)
-        return self.connection.open_cursors
 
 
 class Connection(_ended.Connection):
-    """Saves a lone write before it gives any of its rows, and lets no open query keep one from being saved."""
-
-    def __init__(self, *arguments: Any, **options: Any) -> None:
-        super().__init__(*arguments, **options)
-        # Another thread may be in the middle of its cursor, or of its transaction.
-        self.has_one_thread = bool(options.get("check_same_thread", True))
-        self.open_cursors: WeakSet[SpoolingCursor] = WeakSet()
+    """Saves a lone write before it gives any of its rows."""
 
     def cursor(self, factory: Any = _Cursor) -> Any:
         return super().cursor(factory)

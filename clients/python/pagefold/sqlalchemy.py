@@ -11,7 +11,7 @@ from sqlalchemy import Connection, Engine
 from sqlalchemy.exc import InvalidRequestError
 from sqlalchemy.orm import Session, scoped_session, sessionmaker
 
-from . import _attempt, _locking
+from . import _attempt, _autocommit, _locking
 from ._binds import following_binds
 from ._dialect import Dialect, unwrap
 from ._sessions import refusing_older
@@ -109,8 +109,10 @@ def _writing_connection(session: Session) -> Connection:
 def _begin(attempt: _attempt.Attempt, connection: Connection) -> None:
     db = unwrap(connection.connection)
     if connection.dialect.name == "sqlite":
+        if _autocommit.mode(db) is not None and not isinstance(connection.dialect, Dialect):
+            raise InvalidRequestError("with the driver's `autocommit` option, a transaction's function needs sqlite+pagefold://")
         # SQLAlchemy's manual has a program send `BEGIN` itself, from a listener.
-        db.rollback()
+        _autocommit.rollback(db)
         with attempt.beginning():
             connection.exec_driver_sql(attempt.begin_statement(db))
 

@@ -23,15 +23,9 @@ PROGRAM = """
     rows.execute('UPDATE t SET n = 0 RETURNING id')
     assert [tuple(row) for row in rows.execute('SELECT 7')] == [(7,)]
 
-    for column, id_of in ('id', lambda row: row['id']), ('id AS "id [unpicklable]"', lambda row: row[0][0]):
-        seen = []
-        for row in iter(db.execute(f'SELECT {column} FROM t').fetchone, None):
-            seen.append(id_of(row))
-            if len(seen) < 4:
-                rival.execute('UPDATE t SET n = n + 1 WHERE id = 1')
-                db.execute('UPDATE t SET n = n + 1 WHERE id = 1')
-        assert seen == list(range(1, 2501))
-    assert rival.execute('SELECT n FROM t WHERE id = 1').fetchall() == [(12,)]
+    rows = db.execute('UPDATE t SET n = 1 RETURNING id AS "id [unpicklable]"')
+    assert rival.execute('SELECT sum(n) FROM t').fetchall() == [(2500,)]
+    assert [row[0][0] for row in iter(rows.fetchone, None)] == list(range(1, 2501))
     print('saved')
 """
 serve()

@@ -4,14 +4,14 @@
 `note_use` (clients/python/pagefold/_attempt.py) has it begin again under the lock. But the first call's query has begun the
 second session's transaction, which stays open, so the second call reads that old snapshot, and nothing validates it. The
 function caches nothing, and the session had no transaction before. In the control the function ends that session after each
-read.
+read. A clear refusal that has saved nothing is right, if the function works once that session is ended.
 """
 
 from lib import must, py, shop, verdict
 
 db = shop()
 PROGRAM = """
-    from sqlalchemy import create_engine, orm, text
+    from sqlalchemy import create_engine, exc, orm, text
     from sqlalchemy.dialects import registry
     from pagefold.sqlalchemy import transaction
     registry.register("sqlite.pagefold", "pagefold.sqlalchemy", "Dialect")
@@ -23,7 +23,11 @@ PROGRAM = """
         if not calls: rival("UPDATE stock SET n = n + 50")
         calls.append(n)
         connection.execute(text("UPDATE stock SET n = :n"), {"n": n - 1})
-    transaction(engine, sell, repeatable=True)
+    try: transaction(engine, sell, repeatable=True)
+    except exc.ProgrammingError as error:
+        assert "older snapshot" in str(error) and not CONTROL, error
+        Replica.remove()
+        transaction(engine, sell, repeatable=True)
     print(calls)
 """
 calls = must(py(PROGRAM))

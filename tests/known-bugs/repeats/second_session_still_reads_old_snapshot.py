@@ -1,13 +1,12 @@
 #!/usr/bin/python3
-"""A function that reads through a second, scoped session is still confirmed, and saves over a confirmed commit.
+"""A function that reads through a second, scoped session is confirmed, and saves over a confirmed commit.
 
-`_prepare` (clients/python/pagefold/_dialect.py) renews that session's snapshot only for a repeat of the same `transaction` call,
-only in SQLite, and only if it has an entry with no `has_written`. So it misses:
-- twice: the next `transaction` call, which needs no rival and no `repeatable`;
-- objects: the session's objects, which a relationship's cycle keeps, and which a new query does not refresh;
-- listener: an engine with the `BEGIN` listener of SQLAlchemy's manual, which has no entry;
-- savepoint: a read in `begin_nested()`, which counts as a write.
-In the control the function ends that session after each read.
+That session's transaction is left open on an older snapshot, by:
+- twice: the last `transaction` call, which needs no rival and no `repeatable`;
+- objects: a lost call, whose objects a relationship's cycle keeps too;
+- listener: one on an engine with the `BEGIN` listener of SQLAlchemy's manual;
+- savepoint: one that has read in `begin_nested()`.
+A clear refusal that has saved nothing is right. In the control the function ends that session after each read.
 """
 
 import json
@@ -17,7 +16,7 @@ from lib import must, py, shop, verdict
 shop("CREATE TABLE tag(id INTEGER PRIMARY KEY, stock_id); INSERT INTO tag VALUES (1, 1);")
 PROGRAM = """
     import contextlib, json
-    from sqlalchemy import ForeignKey, create_engine, event, orm, select, text
+    from sqlalchemy import ForeignKey, create_engine, event, exc, orm, select, text
     from sqlalchemy.dialects import registry
     from pagefold.sqlalchemy import transaction
     registry.register("sqlite.pagefold", "pagefold.sqlalchemy", "Dialect")
@@ -49,11 +48,15 @@ PROGRAM = """
             if way != "twice" and not calls: rival("UPDATE stock SET n = n + 50")
             calls.append(n)
             connection.execute(text("UPDATE stock SET n = :n"), {"n": n - 1})
-        for _ in range(2 if way == "twice" else 1): transaction(engine, sell, repeatable=way != "twice")
+        right = 100 if way == "twice" else 150
+        for _ in range(2 if way == "twice" else 1):
+            try: transaction(engine, sell, repeatable=way != "twice")
+            except exc.ProgrammingError as error: assert "older snapshot" in str(error) and not CONTROL, error
+            else: right -= 1
         Replica.remove()
         with engine.connect() as connection: n = connection.scalar(text("SELECT n FROM stock"))
-        if n != (right := 98 if way == "twice" else 149): wrong[way] = f"{n}, not {right}"
+        if n != right: wrong[way] = f"{n}, not {right}"
     print(json.dumps(wrong))
 """
 wrong = json.loads(must(py(PROGRAM)))
-verdict(wrong, f"all was confirmed, and these were wrong: {wrong}")
+verdict(wrong, f"these differ from what was confirmed: {wrong}")

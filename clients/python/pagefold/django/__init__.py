@@ -13,7 +13,7 @@ from django.db import Error
 from django.db.transaction import TransactionManagementError, atomic, get_connection, non_atomic_requests
 from django.http import HttpRequest
 
-from pagefold import _attempt, _locking
+from pagefold import _attempt, _autocommit, _locking
 
 from . import _objects, _users
 
@@ -39,6 +39,7 @@ def transaction(work: Callable[[], _T], *, using: str | None = None, timeout: fl
         def begin(execute: Callable[..., Any], sql: str, *more: Any) -> Any:
             if attempt.db is not None or not str(sql).startswith("BEGIN"):
                 return execute(sql, *more)
+            _autocommit.refuse_in_django(connection.connection)
             with attempt.beginning():
                 return execute(attempt.begin_statement(connection.connection), *more)
 

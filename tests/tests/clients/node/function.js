@@ -83,7 +83,7 @@ test("but one that others may join does, so their writes are not lost with it", 
   const [begun, joined] = [gate(), gate()];
   const first = source.transaction(async (manager) => (await manager.query("SELECT * FROM stock"), begun.open(), joined));
   await begun;
-  await source.query("UPDATE stock SET n = 7");
+  source.driver.databaseConnection.exec("UPDATE stock SET n = 7");
   assert.equal(rival(), false);
   joined.open();
   await first;

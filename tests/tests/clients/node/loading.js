@@ -50,6 +50,19 @@ test("load throws if its settings can't take effect, so that no file is written 
   assert.equal(count(), 1);
 });
 
+test("workers may come and go in a process that uses the driver nowhere else", () => {
+  const worker = `require("pagefold").load(); new (require("better-sqlite3"))("counter.db").exec("UPDATE counter SET n = n + 1").close()`;
+  // The buffers have the driver's library come back at another address, if Node has unloaded it.
+  const program = `(async (kept = []) => {
+    while (kept.length < 6) {
+      await require("node:events").once(new (require("node:worker_threads").Worker)(${JSON.stringify(worker)}, { eval: true }), "exit");
+      kept.push(Buffer.alloc(3e6, 1));
+    }
+  })()`;
+  execFileSync(process.execPath, ["--eval", program]);
+  assert.equal(count(), 6);
+});
+
 test("so it does if process.env is a copy, unless the process has those settings", () => {
   const run = (env, copy = "{ ...process.env }") => {
     const program = `

@@ -165,12 +165,14 @@ test("whatever TypeORM's callers are told is saved, however their transactions, 
 test("a query runner with no catch is committed though others write meanwhile, and leaves no lock behind", async () => {
   const source = await openTypeORM();
   const runner = source.createQueryRunner();
+  let other;
   await retry(async () => {
     await runner.startTransaction();
     await runner.query("INSERT INTO sales(buyer) VALUES ('me')");
-    race(), await outside(() => source.query("INSERT INTO log VALUES (1)"));
+    race(), (other = outside(() => source.query("INSERT INTO log VALUES (1)"))), await sleep(1);
     await runner.commitTransaction();
   })();
+  await other;
   log(2, connect(100));
   assert.deepEqual([column("SELECT buyer FROM sales"), column("SELECT * FROM log")], [["me"], [1, 2]]);
 });

@@ -89,6 +89,27 @@ withKnex("one that reads there first may still write there, before an await or a
   assert.deepEqual(column("SELECT * FROM log"), [0, 1]);
 });
 
+test("but it then lacks the lock that guards those reads, and saves nothing of its own", async () => {
+  const second = connect();
+  const work = () => (log(second.prepare("SELECT n FROM stock").pluck().get(), second), db.exec("UPDATE stock SET n = 7"));
+  for (const repeatable of [true, false]) await assert.rejects(pagefold.transaction(db, work, { repeatable }), /lacks the lock/);
+  assert.deepEqual([column("SELECT * FROM log"), column("SELECT n FROM stock")], [[100, 100], [100]]);
+});
+
+test("it is refused what a second connection has from an older snapshot", async () => {
+  const second = connect();
+  const stock = second.prepare("SELECT n FROM stock").pluck();
+  for (const read of [() => stock.get(), () => [...stock.iterate()][0]]) {
+    const take = (repeatable) => pagefold.transaction(db, () => db.prepare("UPDATE stock SET n = ?").run(read() - 1), { repeatable });
+    second.exec("BEGIN TRANSACTION readonly"), read();
+    await take(false);
+    for (const repeatable of [true, false]) await assert.rejects(take(repeatable), /older snapshot/);
+    second.exec("COMMIT");
+    await take(true);
+  }
+  assert.deepEqual(column("SELECT n FROM stock"), [96]);
+});
+
 test("one that only reads another database is called again", async () => {
   tally.expectedLosses = 1;
   await pagefold.transaction(db, () => (ledger.transaction(() => ledger.prepare("SELECT * FROM log").all())(), sell()));

@@ -320,6 +320,44 @@ class SecondConnection(Case):
             pagefold.django.transaction(lambda run=run: (run("SELECT * FROM log").fetchall(), run("INSERT INTO log VALUES (1)")))
         self.assertEqual(column("SELECT * FROM log"), [1, 1])
 
+    def second_connections(self):
+        """Ways to run SQL beside the function's connection, each with the way to end a transaction there."""
+        bare, django, core = pagefold.connect("shop", isolation_level=None), shop.connections["second"], engine.connect()
+        self.addCleanup(core.close)
+        yield bare.execute, bare.commit
+        yield lambda sql: execute(sql, "second"), django.commit
+        yield core.exec_driver_sql, core.commit
+
+    def take_one(self, run, and_then=lambda: None, **options):
+        def work():
+            [(n,)] = run("SELECT n FROM stock").fetchall()
+            and_then()
+            execute(f"UPDATE stock SET n = {n - 1}")
+
+        pagefold.django.transaction(work, **options)
+
+    def test_it_then_lacks_the_lock_that_guards_those_reads_and_saves_nothing_of_its_own(self):
+        for run, end in self.second_connections():
+            with self.assertRaisesRegex(sqlite3.OperationalError, "lacks the lock"):
+                self.take_one(run, lambda run=run, end=end: (run("INSERT INTO log VALUES (1)"), end()), repeatable=False)
+        self.assertEqual((column("SELECT * FROM log"), column("SELECT n FROM stock")), ([1, 1, 1], [100]))
+
+    def test_a_function_is_refused_rows_of_an_older_snapshot(self):
+        for run, end in self.second_connections():
+            run("BEGIN")
+            self.take_one(run)
+            self.assertRaisesRegex(Exception, "older snapshot", self.take_one, run)
+            end()
+            self.take_one(run)
+            end()
+        self.assertEqual(column("SELECT n FROM stock"), [94])
+
+    def test_but_it_may_read_the_past(self):
+        past = pagefold.connect("shop", version=column("PRAGMA pagefold_version")[0])
+        execute("UPDATE stock SET n = 0")
+        self.take_one(past.execute)
+        self.assertEqual(column("SELECT n FROM stock"), [99])
+
     def test_a_stock_dialect_pools_no_lost_transaction(self):
         stock = sqlalchemy.create_engine("sqlite:///file:shop?vfs=pagefold&uri=true")
         with stock.connect() as first:

@@ -1,0 +1,261 @@
+// On SQLite, TypeORM gives all its callers one query runner, so their transactions mix. This is a runner for one caller, as on
+// PostgreSQL. It keeps TypeORM's `query`, and so its logs, events and errors, and holds each write back until its turn.
+
+const { UNDONE, currentScope, during, goOnInside, homeOf } = require("./callers");
+const { afterCommit, busy } = require("./errors");
+
+/**
+ * @typedef {import("./callers").Call} Call
+ * @typedef {import("./nesting").Level} Level
+ * @typedef {import("./nesting").Levels} Levels
+ * @typedef {import("better-sqlite3").Statement} Statement
+ */
+
+const COMMIT = /^\s*(COMMIT|END)\b/i;
+const ISOLATION_LEVELS = ["SERIALIZABLE", "READ UNCOMMITTED"];
+
+/** @param {new (driver: unknown) => any} Shared TypeORM's class. */
+const runnerOfOneCaller = (Shared) =>
+  class Runner extends Shared {
+    #levels;
+    /**
+     * Stands for the code that is in none of this runner's calls.
+     * @type {Call}
+     */
+    #whole;
+    #isByHand = true;
+    #hasStarted = false;
+    #broadcaster;
+
+    /**
+     * @param {any} shared The driver's own runner.
+     * @param {Levels} levels
+     */
+    constructor(shared, levels) {
+      super(shared.driver);
+      this.#levels = levels;
+      this.#whole = { runner: this, home: levels.none, begun: [] };
+      this.#broadcaster = this.broadcaster;
+      Object.defineProperties(this, {
+        stmtCache: { value: shared.stmtCache },
+        // Subscribers match events by their runner, and on a local file all in one transaction have the same.
+        broadcaster: { get: () => this.enclosing().#broadcaster },
+        isTransactionActive: { get: () => this.#isActive(), set() {} },
+        transactionDepth: { get: () => (this.#isActive() ? this.#own().depth : 0), set() {} },
+      });
+    }
+
+    /** The runner of the outermost transaction that the running code is part of, or else this one. */
+    enclosing() {
+      try {
+        return /** @type {Runner | undefined} */ (homeOf(currentScope(), this.#own()).outermost.owner) ?? this;
+      } catch {
+        return this;
+      }
+    }
+
+    /**
+     * Runs a manager's method that may begin a level.
+     * @template R
+     * @param {() => Promise<R>} work
+     * @param {{ isOfSource: boolean, readsToWrite: boolean }} how One of the data source's has no level of its own to begin with.
+     */
+    call(work, { isOfSource, readsToWrite }) {
+      const call = { runner: this, home: isOfSource ? this.#levels.none : this.#own(), begun: [], readsToWrite };
+      if (isOfSource && !this.#hasStarted) [this.#whole, this.#isByHand] = [call, false];
+      return during(call, work);
+    }
+
+    /** @param {unknown[]} args */
+    query(...args) {
+      const { readsToWrite, isOver } = this.#call();
+      return during({ runner: this, home: this.#own(), begun: [], readsToWrite: readsToWrite && !isOver }, () => super.query(...args));
+    }
+
+    /**
+     * `query` runs the statement as soon as it has it.
+     * @param {string} sql
+     */
+    async getStmt(sql) {
+      const [{ home, step, readsToWrite }, scope, levels] = [this.#call(), currentScope(), this.#levels];
+      /** @type {Statement | undefined} */
+      const statement = step ? undefined : await super.getStmt(sql);
+      if (statement?.reader && statement.readonly && !readsToWrite) return statement;
+      if (step && sql.startsWith("ROLLBACK")) return { run: () => (step(home), {}) };
+      const level = await levels.turn(() => homeOf(scope, home));
+      const run = (/** @type {unknown[]} */ ...values) => {
+        try {
+          if (homeOf(scope, home) !== level) throw busy(UNDONE);
+          const result = statement ? statement[statement.reader ? "all" : "run"](...values) : (step?.(level), {});
+          levels.hasSteppedOut ||= Boolean(statement) && COMMIT.test(sql);
+          return result;
+        } finally {
+          levels.letNextGo();
+        }
+      };
+      return { reader: statement?.reader, run, all: run };
+    }
+
+    /** @param {string} [isolation] */
+    startTransaction(isolation) {
+      const call = this.#call();
+      const { levels } = currentScope();
+      const started = this.#start(call, isolation);
+      return this.#isWhole(call) ? goOnInside(started, () => [...new Set([...levels.filter((it) => !it.end), ...call.begun.slice(-1)])]) : started;
+    }
+
+    commitTransaction() {
+      return this.#end((level, call) => this.#commit(level, call));
+    }
+
+    rollbackTransaction() {
+      // The transaction's start or commit may have failed, and the caller is to hear of that.
+      if (this.#hasStarted && this.#call().begun.length === 0) return Promise.resolve();
+      return this.#end((level, call) => this.#rollBack(level, call));
+    }
+
+    #call() {
+      return currentScope().calls.filter((it) => it.runner === this).at(-1) ?? this.#whole;
+    }
+
+    /** @param {Call} call */
+    #isWhole(call) {
+      return this.#isByHand && call === this.#whole;
+    }
+
+    /** This runner's level for the running code. The other items of a failed `Promise.all` stay in the one that has failed. */
+    #own() {
+      const call = this.#call();
+      const left = this.#isWhole(call) ? currentScope().levels.find((it) => it.owner === this && it.isGivenUp) : undefined;
+      return left ?? call.begun.at(-1) ?? call.home;
+    }
+
+    #isActive() {
+      let level = this.#call().begun.at(-1) ?? this.#call().home;
+      while (level.end === "saved" && level.parent) level = level.parent;
+      return level.depth > 0 && !(level.isGivenUp && level.end);
+    }
+
+    /**
+     * @param {string} sql
+     * @param {Level} home
+     * @param {(home: Level) => void} step
+     */
+    #send(sql, home, step) {
+      return during({ runner: this, home, begun: [], step }, () => super.query(sql));
+    }
+
+    /**
+     * @param {string} event
+     * @param {Level} level
+     * @param {Level} home Where subscribers write.
+     */
+    #tell(event, level, home) {
+      const runner = /** @type {Runner | undefined} */ (level.outermost.owner) ?? this;
+      const undoes = event === "BeforeTransactionRollback" ? level : undefined;
+      return during({ runner, home, begun: [], undoes }, () => runner.#broadcaster.broadcast(event));
+    }
+
+    /**
+     * @param {Call} call
+     * @param {string} [isolation]
+     */
+    async #start(call, isolation) {
+      if (isolation && !ISOLATION_LEVELS.includes(isolation)) throw new Error(`SQLite only supports ${ISOLATION_LEVELS.join(" and ")} isolation`);
+      this.#hasStarted = true;
+      const [levels, own] = [this.#levels, call.begun.at(-1) ?? call.home];
+      const around = homeOf(currentScope(), own);
+      await this.#tell("BeforeTransactionStart", around, own);
+      let level = around;
+      await this.#send(around.depth ? `SAVEPOINT typeorm_${around.depth}` : "BEGIN TRANSACTION", own, ({ depth }) => {
+        const wasOpen = levels.db.inTransaction;
+        try {
+          levels.db.exec(depth ? `SAVEPOINT typeorm_${depth}` : "BEGIN TRANSACTION");
+        } catch (error) {
+          // It has begun, and was refused the lock.
+          if (!wasOpen && levels.db.inTransaction) levels.db.exec("ROLLBACK");
+          throw error;
+        }
+        call.begun.push((level = levels.open(this)));
+      });
+      await this.#tell("AfterTransactionStart", level, level);
+    }
+
+    /** @param {(level: Level, call: Call) => Promise<void>} how */
+    #end(how) {
+      const call = this.#call();
+      const level = call.begun.at(-1);
+      // TypeORM's own error for that.
+      if (!level) return Shared.prototype.commitTransaction.call({ isTransactionActive: false });
+      const { levels } = currentScope();
+      const ended = how(level, call);
+      return this.#isWhole(call) ? goOnInside(ended, () => levels.filter((it) => it !== level || call.begun.includes(it))) : ended;
+    }
+
+    /**
+     * @param {Level} level
+     * @param {Call} call
+     */
+    #forget(level, call) {
+      call.begun = call.begun.filter((it) => it !== level);
+      if (level.isGivenUp && call.begun.length === 0 && !this.#isWhole(call)) call.home = level;
+    }
+
+    /**
+     * @param {Level} level
+     * @param {Call} call
+     */
+    async #commit(level, call) {
+      const [levels, sql] = [this.#levels, level.depth > 1 ? `RELEASE SAVEPOINT typeorm_${level.depth - 1}` : "COMMIT"];
+      try {
+        await this.#tell("BeforeTransactionCommit", level, level);
+        await this.#send(sql, level, (home) => {
+          if (home !== level) throw new Error("a transaction can't be committed twice, or by the code of one that is nested in it");
+          try {
+            levels.db.exec(sql);
+          } catch (error) {
+            levels.rollBackAll();
+            // Its caller may never roll back.
+            if (level.depth === 1) (level.isGivenUp = true), this.#forget(level, call);
+            throw error;
+          }
+          this.#forget(level, call);
+          levels.close(level, "saved");
+        });
+        await this.#tell("AfterTransactionCommit", level, level.parent ?? level);
+      } catch (error) {
+        throw level.depth === 1 && level.end === "saved" ? afterCommit(error) : error;
+      }
+    }
+
+    /**
+     * It waits for no turn, and takes place whatever subscribers throw.
+     * @param {Level} level
+     * @param {Call} call
+     */
+    async #rollBack(level, call) {
+      const [levels, savepoint] = [this.#levels, `SAVEPOINT typeorm_${level.depth - 1}`];
+      const undo = () => {
+        levels.noticeEnd();
+        if (level.end) return;
+        if (level.depth === 1) return levels.rollBackAll();
+        try {
+          levels.db.exec(`ROLLBACK TO ${savepoint}`).exec(`RELEASE ${savepoint}`);
+          levels.close(level, "undone");
+        } catch {
+          levels.rollBackAll();
+        }
+      };
+      level.isGivenUp = true;
+      this.#forget(level, call);
+      try {
+        await this.#tell("BeforeTransactionRollback", level, level);
+        await this.#send(level.depth > 1 ? `ROLLBACK TO ${savepoint}` : "ROLLBACK", level, undo);
+      } finally {
+        undo();
+      }
+      await this.#tell("AfterTransactionRollback", level, level.parent ?? level);
+    }
+  };
+
+module.exports = { runnerOfOneCaller };

@@ -1,0 +1,36 @@
+# A package never mends a stale read
+
+## The problem
+
+Three losses came from the packages' attempts to keep a program going on an old snapshot.
+
+| the mend | the loss |
+| --- | --- |
+| `pagefold.connect` put an open query's rows aside when a write beside it was refused the lock, and sent the write again. | The rows were old, and the loop saved 101 over another's 150. |
+| The dialect rolled a second session back when a function was repeated. | It missed the next call, a `BEGIN` listener, a savepoint, and the session's objects. |
+| A repeatable function that read on a second connection began again under the lock, unless it had had an effect. | After an effect nothing guarded that read. |
+
+## The rule
+
+A package raises an error where it would have to mend. Both mends are deleted. A function's query on a second connection is an error if that connection's `pagefold_version` is
+older than the function's. A function that has made such a query commits writes of its own only under the lock.
+
+## Options
+
+- **Refuse by the age of the second transaction.** A prototype did, and stopped an ordinary program whose session was old but up to date. The version is exact.
+- **Refuse every commit without the lock after such a read.** A prototype did, and failed a function that reads and writes only on the second connection. Its own transaction is
+  empty, so the error protects nothing. The check now asks `total_changes` first.
+- **Go by whether the function began with the lock.** That misses one that has given its lock up to its own write on another connection, so the check asks the extension.
+  This stops a program that worked as long as no rival came: one that reads and writes beside, and then writes itself.
+- **Send the second connection's query on the function's connection too,** so that the commit validates it. Not built: it doubles each query, and conflicts with the second
+  connection's own writes.
+
+Django's `iterator()` still has its rows put aside, since on PostgreSQL it loses the same update.
+
+A wrong guess: a connection to the past would fail the version check, though copying a row from yesterday is ordinary. It is exempt. A pool's proxy was also taken for a second
+connection to itself, and gave its lock to itself. That had been harmless until the commit asked for the lock.
+
+## What is left
+
+A fault can take the lock between that check and the commit, which is then validated only by its own reads. A plain `sqlite3` connection, another thread and an object that an ORM
+has kept are not seen.

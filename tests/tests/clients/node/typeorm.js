@@ -1,0 +1,143 @@
+// Each of TypeORM's callers has a runner of its own, and programs that were written for the shared one still work.
+
+const assert = require("node:assert/strict");
+const { AsyncResource } = require("node:async_hooks");
+const { test } = require("node:test");
+const { setImmediate: nextTurn } = require("node:timers/promises");
+const pagefold = require("pagefold");
+const { QueryFailedError } = require("typeorm");
+const { column, db, gate, log, openTypeORM } = require("./shop");
+
+const outside = AsyncResource.bind((work) => work());
+const add = (on, line) => on.query("INSERT INTO log VALUES (?)", [line]);
+const lines = () => column("SELECT * FROM log");
+const isDone = (promise) => promise.then(() => true, () => false);
+
+async function byRunner(source, work) {
+  const runner = source.createQueryRunner();
+  await runner.startTransaction();
+  try {
+    await work(runner.manager);
+    await runner.commitTransaction();
+  } catch (error) {
+    await runner.rollbackTransaction();
+    throw error;
+  } finally {
+    await runner.release();
+  }
+}
+
+const WAYS = { "a function": (source, work) => source.transaction(work), "a runner": byRunner };
+for (const [way, transact] of Object.entries(WAYS)) {
+  test(`what the code of ${way} writes through the data source is part of its transaction`, async () => {
+    const source = await openTypeORM();
+    const work = (name) => async () => (await add(source, name), await source.getRepository("sales").save({ buyer: name }), assert.ok(name));
+    await Promise.all(["ann", "", "bob"].map((name) => isDone(transact(source, work(name)))));
+    assert.deepEqual([lines(), column("SELECT buyer FROM sales")], [["ann", "bob"], ["ann", "bob"]]);
+  });
+
+  test(`anybody else's write waits for ${way}, and is not undone with it`, async () => {
+    const source = await openTypeORM();
+    let others;
+    await isDone(transact(source, async (it) => {
+      await it.save("sales", { id: 1, buyer: "ann" });
+      // This would find the unsaved row, and have nothing to do.
+      others = outside(() => Promise.all([add(source, 1), source.manager.save("sales", { id: 1, buyer: "ann" })]));
+      await nextTurn();
+      assert.fail("declined");
+    }));
+    await others;
+    assert.deepEqual([lines(), column("SELECT buyer FROM sales")], [[1], ["ann"]]);
+  });
+
+  test(`once an error has ended the transaction of ${way}, its code saves nothing by any way`, async () => {
+    const source = await openTypeORM();
+    await assert.rejects(transact(source, async (it) => {
+      await add(it, 1);
+      await assert.rejects(it.query("INSERT OR ROLLBACK INTO stock VALUES (1, 0)"));
+      for (const on of [it, source]) await assert.rejects(add(on, 2), pagefold.isBusy);
+      assert.throws(() => log(3, source.driver.databaseConnection), pagefold.isBusy);
+    }), (error) => pagefold.isBusy(error));
+    await add(source, 4);
+    assert.deepEqual(lines(), [4]);
+  });
+
+  test(`a job that ${way} has started goes on by itself after the rollback, but not through its manager`, async () => {
+    const [source, ended] = [await openTypeORM(), gate()];
+    let job;
+    await isDone(transact(source, async (it) => {
+      job = ended.then(() => Promise.all([add(it, 1), it.save("sales", { buyer: "ann" }), add(source, 2)].map(isDone)));
+      assert.fail("declined");
+    }));
+    ended.open();
+    assert.deepEqual([await job, lines(), column("SELECT * FROM sales")], [[false, false, true], [2], []]);
+  });
+
+  test(`a row is saved exactly if it and all round it were confirmed, when the outermost is ${way}`, async () => {
+    const source = await openTypeORM();
+    let [seed, id, saved] = [1, 0, 0];
+    const draw = (most) => (seed = (seed * 48271) % 2147483647) % most;
+    for (let round = 0; round < 150; round++) {
+      const [writes, all] = [[], []];
+      const keep = (promise) => (all.push(promise.catch(() => {})), promise);
+      const item = async (manager, around) => {
+        for (let steps = 1 + draw(3); steps > 0; steps--) {
+          const [kind, write] = [draw(41), { id: ++id, around }];
+          if (kind < 20) writes.push(write), await keep(manager[kind < 12 ? "save" : "insert"]("sales", { id, buyer: "" }).then(() => (write.ok = true)));
+          else if (kind < 24) await manager.find("sales", { take: 1 });
+          else if (kind < 28) await nextTurn();
+          else if (kind < 32) assert.equal(around.length, 0);
+          else if (kind === 40) await isDone(manager.query("INSERT OR ROLLBACK INTO stock VALUES (1, 0)"));
+          else if (around.length < 3) await nest((work) => manager.transaction(work), around).catch((error) => draw(2) || Promise.reject(error));
+        }
+      };
+      const nest = (begin, around) => {
+        const own = {};
+        const items = (its) => Promise.all(Array.from({ length: 1 + draw(3) }, () => keep(item(its, [...around, own]))));
+        return keep(begin(items).then(() => (own.ok = true)));
+      };
+      for (let left = 2; left > 0; left--) nest((work) => transact(source, work), []);
+      keep(item(source.manager, []));
+      while (all.length > 0) await all.shift();
+      const due = writes.filter((it) => it.ok && it.around.every((level) => level.ok)).map((it) => it.id);
+      assert.deepEqual(column("SELECT id FROM sales ORDER BY id"), due);
+      saved += due.length;
+      db.exec("DELETE FROM sales");
+    }
+    assert.ok(saved > 200, `only ${saved} rows were saved`);
+  });
+}
+
+test("a runner writes by itself after its rollback, released or not", async () => {
+  const runner = (await openTypeORM()).createQueryRunner();
+  await runner.startTransaction(), await add(runner, 0), await runner.rollbackTransaction(), await add(runner, 1);
+  await runner.startTransaction(), await runner.rollbackTransaction().catch(assert.fail), await runner.release(), await add(runner, 2);
+  assert.deepEqual([lines(), runner.isTransactionActive], [[1, 2], false]);
+});
+
+test("a transaction may step out of itself, as a migration does, and a program may send BEGIN by itself", async () => {
+  const source = await openTypeORM();
+  await source.transaction(async (it) => {
+    for (const sql of ["COMMIT", "VACUUM", "BEGIN TRANSACTION", "INSERT INTO log VALUES (1)"]) await it.query(sql);
+  });
+  for (const end of ["COMMIT", "ROLLBACK"]) await source.query("BEGIN"), await add(source, end), await source.query(end);
+  assert.deepEqual(lines(), [1, "COMMIT"]);
+});
+
+test("migrations run and revert", async () => {
+  const source = await openTypeORM();
+  source.migrations.push({ name: "first1700000000000", up: (it) => add(it, 1), down: (it) => it.query("DELETE FROM log") });
+  await source.runMigrations();
+  assert.deepEqual(lines(), [1]);
+  await source.undoLastMigration();
+  assert.deepEqual(lines(), []);
+});
+
+test("subscribers hear of each statement, by one runner, and a failed commit has TypeORM's error", async () => {
+  const [source, heard, runners] = [await openTypeORM(), [], new Set()];
+  await source.query("CREATE TABLE child(id REFERENCES stock DEFERRABLE INITIALLY DEFERRED)");
+  source.subscribers.push({ beforeQuery: ({ query, queryRunner }) => void (heard.push(query.split(" ")[0]), runners.add(queryRunner)) });
+  const orphan = async (it) => (runners.add(it.queryRunner), source.query("INSERT INTO child VALUES (7)"));
+  await assert.rejects(source.transaction(() => source.transaction(orphan)), QueryFailedError);
+  assert.deepEqual([heard, runners.size, db.inTransaction], [["BEGIN", "SAVEPOINT", "INSERT", "RELEASE", "COMMIT"], 1, false]);
+});
