@@ -2,10 +2,11 @@
 
 mod bookings;
 mod drivers;
+mod newest;
 
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use pagefold_tests::{Pagefold, Sql, binary, extension, output, repository};
@@ -26,11 +27,11 @@ fn packages() -> PathBuf {
 
 /// Builds our wheel, installs it in the test's folder, and returns a way to run a Python that has it.
 fn install_wheel(pagefold: &Pagefold) -> impl Fn() -> Command {
-    install(pagefold, repository().join("clients/python").display().to_string())
+    install(pagefold, &packages(), repository().join("clients/python").display().to_string())
 }
 
-fn install(pagefold: &Pagefold, source: String) -> impl Fn() -> Command {
-    let python = packages().join("python/bin/python");
+fn install<'a>(pagefold: &'a Pagefold, packages: &Path, source: String) -> impl Fn() -> Command + use<'a> {
+    let python = packages.join("python/bin/python");
     let mut pip = pagefold.client(&python);
     pip.args(["-m", "pip", "install", "--no-index", "--no-build-isolation", "--target", "site"]);
     output(pip.arg(source).env("PAGEFOLD_BUILT", binary().parent().unwrap()));
@@ -83,12 +84,16 @@ fn the_rust_example_runs() {
 
 /// Puts our package in the test's folder, and returns a Node that has it.
 fn node(pagefold: &Pagefold) -> Command {
+    node_with(pagefold, Path::new("node"), &packages())
+}
+
+fn node_with(pagefold: &Pagefold, program: &Path, packages: &Path) -> Command {
     if fs::create_dir(pagefold.path("site")).is_ok() {
         output(pagefold.client("cp").arg("-r").arg(repository().join("clients/node")).arg("site/pagefold"));
         symlink(extension(), pagefold.path("site/pagefold/libpagefold.so")).unwrap();
     }
-    let modules = std::env::join_paths([pagefold.path("site"), packages().join("node_modules")]).unwrap();
-    let mut command = pagefold.client("node");
+    let modules = std::env::join_paths([pagefold.path("site"), packages.join("node_modules")]).unwrap();
+    let mut command = pagefold.client(program);
     command.env("NODE_PATH", modules);
     command
 }
@@ -132,6 +137,11 @@ fn in_node_a_caller_is_told_what_was_saved() {
 }
 
 #[test]
+fn each_of_typeorms_callers_has_its_own_transaction() {
+    output(node(&serve_for_rivals()).arg(suite("node/typeorm.js")));
+}
+
+#[test]
 fn under_nodes_retry_everything_runs_once_and_nothing_loses() {
     for writers in ["many", "one"] {
         output(node(&serve_for_rivals()).env("PAGEFOLD_WRITERS", writers).arg(suite("node/locked.js")));
@@ -148,7 +158,7 @@ fn both_packages_install_from_a_git_url() {
     output(pagefold.client("sh").args(["-c", commit]).current_dir(pagefold.path("origin")));
     let url = format!("git+file://{}", pagefold.path("origin").display());
 
-    let python = install(&pagefold, format!("{url}#subdirectory=clients/python"));
+    let python = install(&pagefold, &packages(), format!("{url}#subdirectory=clients/python"));
     output(python().arg(example("shop.py")));
     let mut npm = pagefold.client("npm");
     npm.args(["install", "--offline", "--no-audit", "--cache", "cache", "--prefix", ".", &url]);
