@@ -2,6 +2,8 @@
 //!
 //! Only a name that leaves no doubt gets a file left out. A doubtful name gets it refused, and so does a tool's mark or a
 //! heading. A remark that merely has such a word does not.
+//!
+//! Add no more words or shapes. No list can be complete, and docs/tenants.md says that any other file runs whole.
 
 use std::collections::HashSet;
 
