@@ -33,7 +33,7 @@ The local file has committed once a file on this machine is gone. Ours has commi
 | --- | --- |
 | Delete first, then commit | The gap is as long, and an outage would fall into it too. |
 | Prepare at the owner, and let the deletion decide | If the client's machine died, every other writer would have to wait for it. |
-| **Answer for the super-journal from the cluster, in recovery** | First turned down, since only our own VFS would ask. [Then built](bugs/crash-in-commit-saves-one-file.md), for every connection of a process that has the extension. Any other SQLite still rolls back. |
+| **Answer for the super-journal from the cluster, in recovery** | First turned down, since only our own VFS would ask. [Then built](bugs/crash-in-commit-saves-one-file.md), for every connection of a process that has the extension. Any other SQLite rolled back, until such files were [barred](barred-files.md). |
 | Refuse a transaction that changes both | That is atomic, but moving rows to a local archive or outbox is ordinary use, and would stop working. |
 
 ## A holder that has changed nothing

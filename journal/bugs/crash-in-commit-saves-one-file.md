@@ -13,7 +13,7 @@ The voucher lies inside the super-journal, so the two go in one deletion. SQLite
 We had [turned this down](../two-files.md#after-a-crash) because only our own VFS would ask. But the extension can listen to SQLite's, and the next to open such a file is nearly always the application itself.
 
 **Still open.** A SQLite without the extension can't ask (`client/bare_sqlite_undoes_saved_commit`). No fix is possible: it decides by files on this machine alone, and those can't change in the same instant as the cluster.
-Nor can it be made to refuse, since its look for the super-journal never fails.
+Nor can it be made to refuse, since its look for the super-journal never fails. That was wrong: its open of the journal can fail, and [now does](../barred-files.md).
 
 **Test.** `client/crash_in_commit_saves_one_file` and `outcomes/local_files_follow_the_cluster`. Each fails without the fix. The second also passed on SQLite 3.55, and on 3.44 with `SQLITE_DEBUG`.
 

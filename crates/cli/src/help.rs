@@ -11,7 +11,7 @@ const GROUPS: [(&str, &[&str]); 7] = [
     ("History", &["log", "diff", "blame", "verify", "restore", "retention", "hold", "gc"]),
     ("Load and health", &["status", "top", "usage", "queries", "hot", "console", "doctor"]),
     ("Running a cluster", &["cluster", "node", "move", "token", "bench"]),
-    ("Disasters", &["backup", "recover", "follow", "promote"]),
+    ("Disasters", &["backup", "recover", "follow", "promote", "settle"]),
 ];
 
 /// A command that is in no group is listed last.

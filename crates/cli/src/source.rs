@@ -240,6 +240,11 @@ fn fingerprint(path: &Path) -> anyhow::Result<Vec<Option<Stamp>>> {
 
 /// A file's metadata, unless there is known to be no such file.
 pub fn examine(path: &Path) -> anyhow::Result<Option<fs::Metadata>> {
+    ensure!(
+        !pagefold_sqlite::is_in_doubt(path),
+        "the file's last transaction is in doubt; run `pagefold settle {}` first",
+        path.display()
+    );
     match fs::metadata(path) {
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename) => {
             Ok(None)

@@ -21,6 +21,11 @@ pub struct Voucher {
 }
 
 impl Voucher {
+    /// The database that it was sent to.
+    pub fn name(&self) -> &Name {
+        &self.name
+    }
+
     /// Whether the attempt was saved. If not, it never will be.
     ///
     /// The database is looked for in the clusters that this process has used, and in that of its environment.

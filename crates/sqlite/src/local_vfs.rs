@@ -1,4 +1,4 @@
-//! Listening to SQLite's own VFS for super-journals, and for the sleep of a busy handler that we have called. All else passes through.
+//! Listening to SQLite's own VFS for super-journals and barred journals, and for the sleep of a busy handler that we have called. All else passes through.
 //!
 //! A connection whose main database is a local file makes its super-journal there, and any connection may be the first to
 //! open a file after a crash. Our own VFS hands local files to the same methods.
@@ -61,10 +61,10 @@ unsafe extern "C" fn delete<const INDEX: usize>(
     // SAFETY: SQLite passes a VFS and a name. A file that waits is in the middle of this thread's commit.
     unsafe {
         let name = CStr::from_ptr(path);
-        match super_journal::take_waiting(name, sync_folder).map_or(ffi::OK, |it| file::commit_last(it, name))
-        {
-            ffi::OK => delete(vfs, path, sync_folder),
-            code => code,
+        let delete = || delete(vfs, path, sync_folder);
+        match super_journal::take_waiting(name, sync_folder) {
+            Some(waiting) => super_journal::conclude(name, || file::commit_last(waiting, name), delete),
+            None => delete(),
         }
     }
 }
@@ -75,33 +75,21 @@ unsafe extern "C" fn access<const INDEX: usize>(
     kind: c_int,
     exists: *mut c_int,
 ) -> c_int {
-    let Some((api, delete, access, _)) = ORIGINALS[INDEX].get() else { return ffi::IOERR };
+    let Some((api, _, access, _)) = ORIGINALS[INDEX].get() else { return ffi::IOERR };
     // SAFETY: SQLite passes a VFS, a name and a place for the answer.
     unsafe {
-        let (name, code) = (CStr::from_ptr(path), access(vfs, path, kind, exists));
-        if code != ffi::OK || !super_journal::is_name(name.to_bytes()) {
-            return code;
-        }
+        let name = CStr::from_ptr(path);
         guard(ffi::IOERR_ACCESS, || {
-            if *exists == 0 {
+            if let Err(failure) = super_journal::settle_before_look(name) {
+                api.log(failure.code, &failure.message);
+                _ = writeln!(io::stderr(), "pagefold: {}", failure.message);
+                return failure.code;
+            }
+            let code = access(vfs, path, kind, exists);
+            if code == ffi::OK && *exists == 0 && super_journal::is_name(name.to_bytes()) {
                 super_journal::note_free(name);
-                return ffi::OK;
             }
-            match super_journal::is_committed(name) {
-                Ok(true) => {
-                    // If this fails, the transaction's next file gets the same answer.
-                    delete(vfs, path, 1);
-                    *exists = 0;
-                    ffi::OK
-                }
-                // The opener of another of its files may have deleted it meanwhile.
-                Ok(false) => access(vfs, path, kind, exists),
-                Err(failure) => {
-                    api.log(failure.code, &failure.message);
-                    _ = writeln!(io::stderr(), "pagefold: {}", failure.message);
-                    failure.code
-                }
-            }
+            code
         })
     }
 }

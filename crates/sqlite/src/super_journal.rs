@@ -5,20 +5,24 @@
 //!
 //! The process may die between the two, or never learn the outcome. So each attempt's voucher is first added to the
 //! super-journal. SQLite undoes a file only after it has asked whether that exists, and the cluster gives the answer.
-//! journal/two-files.md says what this can't cure.
+//! A SQLite without the extension can't ask, so the local files are [barred](crate::barring) until the outcome is known.
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, OsStr, c_int};
-use std::fs::{self, OpenOptions};
-use std::io::{self, ErrorKind, Write};
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::Failure;
+use pagefold_client::note::with_suffix;
 use pagefold_client::{Voucher, VoucherKeeper};
+use rustix::fs::OFlags;
 
-use crate::ffi;
+use crate::{barring, ffi};
+
+const JOURNAL: &str = "-journal";
 
 /// Follows a voucher whose attempt is known not to have been saved.
 const NOT_SAVED: &str = "pagefold-commit not saved";
@@ -31,7 +35,7 @@ thread_local! {
     /// deletes within one step, so a file that is found here is still open.
     static OPEN: RefCell<Option<(CString, Option<*mut ffi::File>)>> = const { RefCell::new(None) };
     /// The one whose outcome it has last failed to learn, with when and why.
-    static IN_DOUBT: RefCell<Option<(CString, Instant, String)>> = const { RefCell::new(None) };
+    static IN_DOUBT: RefCell<Option<(PathBuf, Instant, String)>> = const { RefCell::new(None) };
 }
 
 /// Whether a name has the form that SQLite gives to a super-journal's.
@@ -66,71 +70,190 @@ pub fn take_waiting(name: &CStr, sync_folder: c_int) -> Option<*mut ffi::File> {
     open.ok()??.1.filter(|_| sync_folder != 0)
 }
 
-/// Keeps the vouchers of that commit. Every local file must have been synced, since it may be kept as it is.
+/// Runs that commit, and deletes the super-journal if it succeeds. The local files stay barred only if its outcome is unknown.
+pub fn conclude(name: &CStr, commit: impl FnOnce() -> c_int, delete: impl FnOnce() -> c_int) -> c_int {
+    let name = path(name);
+    // The lock keeps `pagefold settle` from a commit that is under way.
+    let held = barring::open(name, OFlags::RDWR).and_then(|file| file.lock().map(|()| file));
+    let entries = read(name).unwrap_or_default();
+    let (code, is_known) = match commit() {
+        ffi::OK => {
+            let code = delete();
+            (code, code == ffi::OK)
+        }
+        code => (code, code != ffi::IOERR_FSYNC),
+    };
+    if is_known {
+        // SQLite goes on by its descriptors, and the next use of a file tries again.
+        journals(&entries).for_each(|journal| _ = barring::unbar(journal, name));
+    }
+    // A child of a fork may have the descriptor too.
+    _ = held.and_then(|file| file.unlock());
+    code
+}
+
+/// Bars the local files, and keeps the vouchers of that commit. Each file must have been synced, since it may be kept as it is.
 pub fn voucher_keeper(name: &CStr) -> VoucherKeeper {
-    let path = path(name).to_owned();
-    Box::new(move |voucher| append(&path, &voucher.to_string())?.sync_data())
+    let name = path(name).to_owned();
+    Box::new(move |voucher| {
+        journals(&read(&name)?)
+            .try_for_each(|journal| barring::bar(journal, &name))
+            // Most programs show only "disk I/O error", and each retry would fail too.
+            .inspect_err(|why| _ = writeln!(io::stderr(), "pagefold: nothing was saved, since {why}"))?;
+        append(&name, &voucher.to_string())?.sync_data()
+    })
 }
 
 /// That commit has failed, and SQLite is about to roll back.
 pub fn note_failure(name: &CStr, failure: &Failure) {
     if failure.code == ffi::IOERR_FSYNC {
-        note_doubt(name, &failure.message);
+        note_doubt(path(name), &failure.message);
     } else {
         // This only spares a question.
         _ = append(path(name), NOT_SAVED);
     }
 }
 
-/// Whether the cluster has saved the commit that a super-journal has the voucher of. False if it has none.
-pub fn is_committed(name: &CStr) -> Result<bool, Failure> {
-    let refusal = |why: &str| {
-        let path = path(name).display();
-        let message = format!(
-            "a local file can't be used until it is known whether Pagefold has saved the transaction that last wrote it \
-             ({why}); set PAGEFOLD_URL and the token, or open that database first; \
-             if the cluster will never tell, look for that transaction's rows, and then delete {path} to keep the \
-             file's part, or overwrite it with a word to undo that"
-        );
-        Failure::new(ffi::IOERR_ACCESS, message)
+/// What becomes of the local files' part of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Settled {
+    /// It stays, since the cluster has saved the commit.
+    Kept,
+    /// SQLite undoes it at the next use of each file.
+    Undone,
+}
+
+/// Why the cluster has not said whether it saved a commit.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster has not said whether it saved the commit to {database}: {why}")]
+pub struct NoAnswer {
+    database: String,
+    why: String,
+}
+
+/// SQLite is asking whether this file exists. If it is a super-journal or a barred journal, the cluster decides first.
+pub fn settle_before_look(name: &CStr) -> Result<(), Failure> {
+    let file = path(name);
+    if is_name(name.to_bytes()) {
+        settle_transaction(file, None).map(drop).map_err(|why| {
+            let entries = read(file).unwrap_or_default();
+            refusal(journals(&entries).find(|it| is_in_doubt(it)), &why)
+        })
+    } else if name.to_bytes().ends_with(JOURNAL.as_bytes()) && is_in_doubt(file) {
+        settle_journal(file, None).map(drop).map_err(|why| refusal(Some(file), &why))
+    } else {
+        Ok(())
+    }
+}
+
+fn refusal(journal: Option<&Path>, why: &io::Error) -> Failure {
+    let file = journal.and_then(|it| it.to_str()?.strip_suffix(JOURNAL)).unwrap_or("FILE");
+    let message = format!(
+        "a local file can't be used until it is known whether Pagefold has saved the transaction that last wrote it \
+         ({why}); set PAGEFOLD_URL and the token, or open that database first; \
+         if the cluster will never tell, run `pagefold settle {file}`"
+    );
+    Failure::new(ffi::IOERR_ACCESS, message)
+}
+
+/// Ends the doubt about the transaction that last wrote a local file, whose path must be resolved. `None` if there is none.
+///
+/// The cluster decides. The operator's `word` counts only if it gives no answer, which is otherwise a [`NoAnswer`].
+pub fn settle(file: &Path, word: Option<Settled>) -> io::Result<Option<Settled>> {
+    settle_journal(&with_suffix(file, JOURNAL), word)
+}
+
+/// Whether a link in the place of this journal bars its file.
+pub fn is_in_doubt(journal: &Path) -> bool {
+    barring::second_name(journal).is_some()
+}
+
+fn settle_journal(journal: &Path, word: Option<Settled>) -> io::Result<Option<Settled>> {
+    let second = barring::second_name(journal);
+    let name = barring::super_journal_of(second.as_deref().unwrap_or(journal))?;
+    let name = name.filter(|it| is_name(it.as_os_str().as_bytes()));
+    let settled = name.map(|name| settle_transaction(&name, word)).transpose()?;
+    second.map(|second| barring::put_back(&second, journal)).transpose()?;
+    Ok(settled)
+}
+
+/// Makes the super-journal say what the cluster has done, and only then unbars its files. SQLite does the rest.
+fn settle_transaction(name: &Path, word: Option<Settled>) -> io::Result<Settled> {
+    let locked = barring::open(name, OFlags::RDONLY).and_then(|file| match file.try_lock_shared() {
+        Err(TryLockError::WouldBlock) => Err(io::Error::other("a process is still making that commit")),
+        _ => Ok((file, read(name)?)),
+    });
+    let (_lock, entries) = match locked {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidFilename) => {
+            return Ok(Settled::Kept);
+        }
+        locked => locked?,
     };
-    let Some(voucher) = last_voucher(path(name)).map_err(|error| refusal(&error.to_string()))? else {
-        return Ok(false);
+    let voucher = last_voucher(&entries);
+    let settled = match &voucher {
+        Some(voucher) => ask(name, voucher).or_else(|error| word.ok_or(io::Error::other(error)))?,
+        None => Settled::Undone,
     };
+    let recorded = match settled {
+        Settled::Kept => rustix::fs::unlink(name).map_err(io::Error::from),
+        Settled::Undone if voucher.is_some() => append(name, NOT_SAVED).and_then(|it| it.sync_data()),
+        Settled::Undone => Ok(()),
+    };
+    match recorded {
+        // The opener of another of its files has been faster.
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        recorded => recorded?,
+    }
+    if settled == Settled::Kept {
+        barring::sync_folder_of(name)?;
+    }
+    // The caller sees to its own file, and each of the others is tried again at its next use.
+    journals(&entries).for_each(|journal| _ = barring::unbar(journal, name));
+    Ok(settled)
+}
+
+fn ask(name: &Path, voucher: &Voucher) -> Result<Settled, NoAnswer> {
+    let no_answer = |why| NoAnswer { database: voucher.name().to_string(), why };
     let doubt = IN_DOUBT.try_with(|doubt| doubt.borrow().clone()).ok().flatten();
-    if let Some((.., why)) = doubt.filter(|(it, since, _)| it.as_c_str() == name && since.elapsed() < RESPITE)
-    {
-        return Err(refusal(&why));
+    if let Some((.., why)) = doubt.filter(|(it, since, _)| it == name && since.elapsed() < RESPITE) {
+        return Err(no_answer(why));
     }
     let was_saved = voucher.was_saved().map_err(|error| {
         note_doubt(name, &error.to_string());
-        refusal(&error.to_string())
+        no_answer(error.to_string())
     })?;
-    if !was_saved {
-        _ = append(path(name), NOT_SAVED);
-    }
-    Ok(was_saved)
+    Ok(if was_saved { Settled::Kept } else { Settled::Undone })
 }
 
-fn note_doubt(name: &CStr, why: &str) {
+fn note_doubt(name: &Path, why: &str) {
     _ = IN_DOUBT.try_with(|doubt| doubt.replace(Some((name.into(), Instant::now(), why.into()))));
 }
 
 /// SQLite takes each entry for the name of a journal, and passes over those that don't exist.
-fn append(path: &Path, entry: &str) -> io::Result<fs::File> {
-    let mut file = OpenOptions::new().append(true).open(path)?;
+fn append(name: &Path, entry: &str) -> io::Result<File> {
+    let mut file = barring::open(name, OFlags::WRONLY | OFlags::APPEND)?;
     file.write_all(format!("{entry}\0").as_bytes())?;
     Ok(file)
 }
 
+fn read(name: &Path) -> io::Result<Vec<u8>> {
+    let mut entries = Vec::new();
+    barring::open(name, OFlags::RDONLY)?.read_to_end(&mut entries)?;
+    Ok(entries)
+}
+
+/// The journals that SQLite has listed. Pagefold's own is among them, and so are those of files that were only locked.
+fn journals(entries: &[u8]) -> impl Iterator<Item = &Path> {
+    entries
+        .split(|byte| *byte == 0)
+        .filter(|it| it.starts_with(b"/"))
+        .map(|it| OsStr::from_bytes(it).as_ref())
+}
+
 /// An attempt is made only once the one before is known to have failed, and is sent only once its voucher is whole.
-fn last_voucher(path: &Path) -> io::Result<Option<Voucher>> {
-    let entries = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        read => read?,
-    };
-    let last = entries.strip_suffix(b"\0").and_then(|it| it.rsplit(|byte| *byte == 0).next());
-    Ok(last.and_then(|it| str::from_utf8(it).ok()?.parse().ok()))
+fn last_voucher(entries: &[u8]) -> Option<Voucher> {
+    let last = entries.strip_suffix(b"\0")?.rsplit(|byte| *byte == 0).next()?;
+    str::from_utf8(last).ok()?.parse().ok()
 }
 
 fn path(name: &CStr) -> &Path {

@@ -4,6 +4,7 @@ mod attach;
 mod auto_vacuum;
 mod backup;
 mod bad_input;
+mod barred_files;
 mod begin_immediate;
 mod busy_handler;
 mod concurrent_writers;

@@ -37,6 +37,7 @@ mod retire_cell;
 mod run;
 mod serve;
 mod set;
+mod settle;
 mod sql;
 mod status;
 mod token;
@@ -81,6 +82,7 @@ pub enum Command {
     Recover(recover::Args),
     Follow(follow::Args),
     Promote(promote::Args),
+    Settle(settle::Args),
     Hot(hot::Args),
     Top(top::Args),
     Usage(usage::Args),
@@ -131,6 +133,7 @@ impl Command {
             Self::Recover(args) => recover::run(args),
             Self::Follow(args) => follow::run(args),
             Self::Promote(args) => promote::run(args),
+            Self::Settle(args) => settle::run(args),
             Self::Hot(args) => hot::run(args),
             Self::Top(args) => top::run(args),
             Self::Usage(args) => usage::run(args),
