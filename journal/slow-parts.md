@@ -38,3 +38,18 @@ It costs such a group up to 13 s more with two copies. A member that fails under
 Other programs' time was taken for a tunnel's work on the database's packets, up to 25 ns a byte. A server with 0.2 of a core then reported 0.7, and the planner
 found no machine with half as much again. A byte's cost is now also capped by what it was in the seconds that had idle time, when no program can have been taking all it could get.
 It is never higher than before, so a real tunnel is billed as it was. If the load and the neighbours arrive in the same second, nothing has been learned, and the old estimate holds.
+
+## An owner that no client hears
+
+Any request that arrived counted as use of the lease. With the owner's answers dropped, each idle connection could still deliver one, so 300 quiet clients kept the
+database down for 18 s, against 1 s with none.
+
+The server now follows one request at a time, some seven a second, and asks the kernel whether the answer was acknowledged. After three connections in a row
+whose answers were not, its lease counts as unused until any answer is. That moves nothing by itself: a client must still complain, and it moves only that client's database.
+The same fault then cost 0.9 s. In the test, the writer waited while 299 of 300 quiet clients spoke on aebd363, and 16 with the change.
+
+- **A client's word that it has heard** would need a new field in every request, and would do nothing for older extensions. Not tried.
+- **Looking at every request** costs two system calls each. Sampling costs one atomic load.
+- **Ignoring requests altogether while mute** was the first idea. The lease would then lapse as idle, so only the mark on its counter changes.
+- A proxy that acknowledges bytes and then loses them is not noticed.
+- The first form of the test passed on aebd363 too: its clients had spoken with no gaps before the fault, so a silence of 100 ms was already unusual.

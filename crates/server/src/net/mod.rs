@@ -1,5 +1,6 @@
 //! Sockets. The task that reads a request also carries it out, unless that needs I/O.
 
+mod acknowledgements;
 mod claims;
 mod liveness;
 mod outbox;
@@ -199,7 +200,7 @@ struct Inbox<'a> {
     large_frame: Option<Charge>,
     client_session: ClientSession,
     run: &'a Run,
-    outbox: &'a Outbox,
+    outbox: &'a Arc<Outbox>,
     reactor: usize,
     /// Whose time it uses. It follows the session's authorization.
     tenant: Arc<Tenant>,
@@ -209,7 +210,7 @@ impl Inbox<'_> {
     async fn read(
         mut self,
         mut unauthenticated_peer: Option<UnauthenticatedPeer>,
-        node: &Node,
+        node: &Arc<Node>,
     ) -> io::Result<()> {
         let served = self.serve_client(&mut unauthenticated_peer, node).await;
         if self.decoder.ungreeted().first() != Some(&CALLING) {
@@ -239,7 +240,7 @@ impl Inbox<'_> {
     async fn serve_client(
         &mut self,
         unauthenticated_peer: &mut Option<UnauthenticatedPeer>,
-        node: &Node,
+        node: &Arc<Node>,
     ) -> io::Result<()> {
         let introduction = async {
             if self.ciphertext.is_none() {
@@ -262,7 +263,7 @@ impl Inbox<'_> {
             tokio::select! {
                 biased;
                 () = end_of_grant => self.client_session.expel(),
-                result = self.serve_requests() => return result,
+                result = self.serve_requests(node) => return result,
             }
             // Its client would wait and go on, and not know that it has lost its locks and pins.
             if let Some(Refusal::Ailing(why)) = self.client_session.authorization.denial() {
@@ -313,7 +314,7 @@ impl Inbox<'_> {
         self.outbox.charge_to(self.client_session.authorization.budget.clone());
     }
 
-    async fn serve_requests(&mut self) -> io::Result<()> {
+    async fn serve_requests(&mut self, node: &Arc<Node>) -> io::Result<()> {
         loop {
             for count in 1.. {
                 if !self.take_turn().await? {
@@ -330,6 +331,15 @@ impl Inbox<'_> {
                 }
             }
             self.receive().await?;
+            if node.groups.conditions().audibility.begin_sample() {
+                let (node, sample) = (Arc::downgrade(node), acknowledgements::sample(self.outbox));
+                tokio::spawn(async move {
+                    let sample = sample.await;
+                    if let Some(node) = node.upgrade() {
+                        node.groups.conditions().audibility.end_sample(sample, Instant::now());
+                    }
+                });
+            }
         }
     }
 

@@ -7,6 +7,7 @@ use bytes::{Buf, BytesMut};
 use pagefold_access::tls::Session;
 use pagefold_protocol::frame::{Decoder, MAX_BODY};
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 
@@ -36,6 +37,10 @@ impl Outbox {
     pub fn new(socket: OwnedWriteHalf, session: Option<Session>, budget: Arc<Budget>) -> Self {
         let state = State { session, overflow: BytesMut::new(), budget, charge: None };
         Self { socket, state: Mutex::new(Some(state)), overflowed: Notify::new() }
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        self.socket.as_ref()
     }
 
     /// Says whose memory the overflow is from now on.
@@ -133,7 +138,7 @@ fn closed() -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::{TcpListener, TcpStream};
+    use tokio::net::TcpListener;
 
     use super::*;
 

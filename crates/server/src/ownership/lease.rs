@@ -8,7 +8,7 @@
 //! writes to the store go through, so an election there costs no holder its lease.
 //!
 //! A holder that reaches the store but none of its clients would renew for ever. So the counter is odd while no
-//! request has come lately, and someone who sees that while a client waits asks it to release that client's database:
+//! request has come lately, or no answer has been heard, and someone who sees that while a client waits asks it to release that client's database:
 //! see `release_requests`. A holder from before version 4 can only be asked to resign, and so give up all of them.
 
 use std::ops::RangeInclusive;
@@ -27,6 +27,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::audibility::Audibility;
 use super::durations::{Delays, LeaseDurations, Renewal};
 use super::lag::Lag;
 use super::piggyback;
@@ -256,6 +257,7 @@ impl Pulse {
 /// What a server's leases share, in all groups: chiefly what its choice of durations depends on.
 pub struct Conditions {
     pub lag: Lag,
+    pub audibility: Audibility,
     /// Says when to call [`Lease::take_requests`].
     pub requested: Notify,
     /// Whether there is another server, and all can read durations. Until then short ones would gain nothing.
@@ -268,6 +270,7 @@ impl Conditions {
     pub fn new(uptime: fn() -> Duration) -> Self {
         Self {
             lag: Lag::new(uptime),
+            audibility: Audibility::default(),
             requested: Notify::new(),
             allow_short_terms: AtomicBool::new(false),
             ids: Mutex::default(),
@@ -329,7 +332,9 @@ impl Renewer {
             if idle_for > IDLE_AFTER * 3 / 4 {
                 durations = durations.before_lapse();
             }
-            let was_used = lease.is_excused() || !silence.is_unusual(self.conditions.lag.worst());
+            let is_cut_off = silence.is_unusual(self.conditions.lag.worst())
+                || self.conditions.audibility.is_mute(started);
+            let was_used = lease.is_excused() || !is_cut_off;
             let mut is_late_from = due + durations.term() / 2;
             // A server that has just fallen silent may be cut off, and its clients are then waiting for its renewals.
             let may_be_cut_off = !was_used && started - silence.began < EXCUSED_FOR;

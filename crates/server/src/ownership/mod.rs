@@ -10,6 +10,7 @@
 mod account;
 mod appointments;
 mod arrivals;
+mod audibility;
 mod durations;
 mod failures;
 mod handover;
@@ -29,6 +30,7 @@ mod standby;
 
 pub use appointments::{Appointment, keep_standbys};
 pub use arrivals::{Arrival, Placed, keep_reading as keep_reading_arrivals};
+pub use audibility::Sample;
 pub use handover::Handovers;
 pub use inbox::keep_reading as keep_reading_letters;
 pub use lease::{Conditions, Lease, LeaseId, Leases, on_lease_thread};
