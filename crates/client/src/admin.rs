@@ -84,21 +84,17 @@ impl Admin {
         Ok(self.client.process()?.network.token().map(|token| token.0))
     }
 
-    /// What time it is in the cluster. Until its servers are upgraded to protocol version 6, this machine's clock stands in.
+    /// What time it is in the cluster.
     pub fn present(&self) -> Result<admin::Present, Error> {
-        match self.client.process()?.network.ask_if_known(Cluster::Present)? {
-            Some(admin::Answer::Present(present)) => Ok(present),
-            Some(_) => Err(Error::unexpected_answer()),
-            None => {
-                let date = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
-                Ok(admin::Present { date, copied_through: None })
-            }
+        match self.client.process()?.network.ask_any(Cluster::Present)?? {
+            admin::Answer::Present(present) => Ok(present),
+            _ => Err(Error::unexpected_answer()),
         }
     }
 
-    /// Logs that a database of this name is about to be made as a copy, if the server's release can.
+    /// Logs that a database of this name is about to be made as a copy.
     pub fn announce_copy(&self, name: &Name) -> Result<(), Error> {
-        self.client.process()?.network.ask_if_known(Cluster::AnnounceCopy(name.clone())).map(|_| ())
+        Ok(self.client.process()?.network.ask_any(Cluster::AnnounceCopy(name.clone()))?.map(drop)?)
     }
 
     /// Whether a database has this name now.
@@ -289,7 +285,7 @@ impl Admin {
         }
     }
 
-    /// How full each of these is, and why its databases are there. One that is down, or of protocol version 4, is left out.
+    /// How full each of these is, and why its databases are there. One that is down is left out.
     pub fn placements(&self, servers: &[String]) -> Vec<(String, ServerPlacement)> {
         let ask = |server: &str| match self.ask_server(server, Cluster::Placement)? {
             Ok(admin::Answer::Placement(placement)) => Some((server.into(), placement)),

@@ -5,22 +5,15 @@ use std::time::UNIX_EPOCH;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, Manage};
 use pagefold_protocol::storage::{self, Forget, Report, Retirement};
-use pagefold_protocol::{Answer, ProtocolVersion, Request};
+use pagefold_protocol::{Answer, Request};
 
 use crate::admin::for_each;
-use crate::net::Remote;
 use crate::{Admin, Error};
 
 impl Admin {
     /// What is stored of a database, unless its owner is of a release that can't say.
     pub fn storage(&self, name: &str) -> Result<Option<Report>, Error> {
-        let network = &self.client.process()?.network;
-        Remote::open(network, &name.parse()?, false, |remote, _| {
-            match self.ask_of_storage(name, storage::Request::Describe) {
-                Err(_) if remote.known_version().is_some_and(|it| it < ProtocolVersion::V5) => Ok(None),
-                answer => Ok(Some(answer?.1)),
-            }
-        })
+        Ok(Some(self.ask_of_storage(name, storage::Request::Describe)?.1))
     }
 
     /// Moves a database's history to a cell, and waits for that.

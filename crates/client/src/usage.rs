@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use pagefold_protocol::admin::Usage;
 use pagefold_protocol::admin::{self, Cluster, Manage};
 pub use pagefold_protocol::usage::{Cost, Costs, Load, MOST_STATEMENTS};
-use pagefold_protocol::{Answer, Name, Refusal};
+use pagefold_protocol::{Answer, Name};
 
 use crate::admin::{PROBES_AT_ONCE, for_each};
 use crate::{Admin, Error};
@@ -18,13 +18,6 @@ impl Admin {
     pub fn usage_on(&self, servers: &[String], prefix: &str) -> Usages {
         let ask = |server: &str| match self.ask_server(server, Cluster::Usage(prefix.into())) {
             Some(Ok(admin::Answer::Usage(all))) => all,
-            // It is of protocol version 4.
-            Some(Err(Refusal::Unavailable(_))) => match self.ask_server(server, Cluster::Activity) {
-                Some(Ok(admin::Answer::Activity(all))) => {
-                    all.into_iter().map(|activity| Usage { activity, load: None }).collect()
-                }
-                _ => Vec::new(),
-            },
             _ => Vec::new(),
         };
         let by_name = |(server, all): (&String, Vec<Usage>)| {

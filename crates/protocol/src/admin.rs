@@ -343,7 +343,7 @@ pub struct Activity {
 pub struct Usage {
     /// Its name, its size, and what its writers have met with.
     pub activity: Activity,
-    /// An owner of protocol version 4 has counted none.
+    /// What it has been asked for.
     pub load: Option<crate::usage::Load>,
 }
 

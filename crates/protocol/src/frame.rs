@@ -8,8 +8,7 @@
 //! [`ProtocolVersion::OLDEST`] is refused. A client's greeting may be followed by an [`Introduction`], so one round trip
 //! tells it both the server's version and who that is.
 //!
-//! A script may leave its version out, and send ordinary frames after [`MAGIC`]. It is answered as one of the oldest
-//! version, and is sent no frame that it has not asked for.
+//! A client that names no version is of version 2. It is refused too, and is sent no frame that it has not asked for.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,8 +31,8 @@ pub const GREETING: [u8; MAGIC.len() + HELLO.len() + 1] = {
     greeting
 };
 
-/// How the body of an introduction starts. It is sent before the server's version is known. To a server of version 4 this
-/// is a pin on no database, which it ignores along with the rest.
+/// How the body of an introduction starts. It is sent before the server's version is known. One that is too old ignores it, as
+/// a pin on no database, and so lives to name its version.
 const INTRODUCING: [u8; 8] = *b"\x01\0\0\0meet";
 
 /// What a server that takes only TLS says to a client that has started without it.
@@ -124,7 +123,6 @@ pub struct Decoder {
     looked_at: usize,
     greeted: bool,
     version: Option<ProtocolVersion>,
-    has_named_version: bool,
     /// Whether nothing has come since the greeting.
     may_be_introduced: bool,
     introduction: Option<Introduction>,
@@ -207,7 +205,7 @@ impl Decoder {
 
     /// Whether the other side has said which version it has.
     pub fn has_named_version(&self) -> bool {
-        self.has_named_version
+        self.version > Some(ProtocolVersion::V2)
     }
 
     /// The client's introduction, once [`Decoder::frame`] has passed over it.
@@ -230,11 +228,11 @@ impl Decoder {
         if self.version.is_none() {
             if let Some(&[theirs, ..]) = self.buffer[self.start..self.end].strip_prefix(&HELLO) {
                 self.version = Some(ProtocolVersion(theirs).min(ProtocolVersion::CURRENT));
-                (self.has_named_version, self.may_be_introduced) = (true, true);
+                self.may_be_introduced = true;
                 self.start += HEADER + length;
                 return self.frame();
             }
-            self.version = Some(ProtocolVersion::OLDEST);
+            self.version = Some(ProtocolVersion::V2);
         }
         if std::mem::take(&mut self.may_be_introduced)
             && let Some(introduction) = body.strip_prefix(&INTRODUCING)
@@ -354,7 +352,7 @@ mod tests {
         let later = [&MAGIC[..], &HELLO, &[200]].concat();
         let current = ProtocolVersion::CURRENT;
         for (greeting, version) in
-            [(&MAGIC[..], ProtocolVersion::OLDEST), (&GREETING, current), (&later, current)]
+            [(&MAGIC[..], ProtocolVersion::V2), (&GREETING, current), (&later, current)]
         {
             let mut decoder = Decoder::default();
             decoder.extend(&[greeting, &encode(7, &"first").unwrap()].concat());
@@ -364,7 +362,7 @@ mod tests {
     }
 
     #[test]
-    fn an_introduction_is_no_request_and_to_version_4_it_is_one_that_does_nothing() {
+    fn an_introduction_is_no_request_and_to_an_old_server_it_is_one_that_does_nothing() {
         let introduction = Introduction {
             known: vec![crate::identity::ServerId { position: 1, run: 2 }],
             ..Default::default()

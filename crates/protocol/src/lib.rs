@@ -28,8 +28,6 @@ pub mod storage;
 pub mod transaction;
 pub mod usage;
 mod version;
-pub mod version_4;
-mod version_5;
 
 pub use at::At;
 pub use handle::Handle;

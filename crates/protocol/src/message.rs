@@ -135,7 +135,7 @@ pub enum Refusal {
     /// Tell the user to get another token.
     #[error("{0}")]
     Denied(String),
-    /// Version 4's form of [`Refusal::Crowded`], for too many requests.
+    /// Retired, in favour of [`Refusal::Crowded`].
     #[error("the database's server is overloaded")]
     Overloaded,
     /// Tell the user to call the operator: stored data is damaged, and asking again will not help.

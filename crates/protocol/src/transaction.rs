@@ -144,7 +144,7 @@ pub enum Request {
     ConfirmReservation,
     /// Says that a writer's process is alive, though its application may be doing something else. It needs no answer.
     Heartbeat,
-    /// Version 4's form of [`Request::Reclaim`].
+    /// Retired, in favour of [`Request::Reclaim`].
     ReclaimLock(LockName),
     /// As [`Request::ConfirmReservation`], but the caller is first given the reservation that it had over an earlier
     /// link, or from the last owner. A new owner answers [`Answer::NotSaved`] for a predicate lock, of which it has no

@@ -29,11 +29,7 @@ fn frames<T: Serialize + DeserializeOwned>(version: u8, kind: &str) -> Vec<T> {
 fn requests_keep_their_bytes_and_know_their_version() {
     for version in VERSIONS {
         for request in frames::<Request>(version.0, "request") {
-            assert_eq!(
-                request.since().max(ProtocolVersion::OLDEST),
-                version.max(ProtocolVersion::OLDEST),
-                "{request:?}"
-            );
+            assert_eq!(request.since(), version.max(ProtocolVersion::OLDEST), "{request:?}");
         }
     }
 }
@@ -43,11 +39,7 @@ fn responses_keep_their_bytes_and_know_their_version() {
     for version in VERSIONS {
         for response in frames::<Response>(version.0, "response") {
             let since = response.as_ref().map_or_else(|refusal| refusal.since(), |answer| answer.since());
-            assert_eq!(
-                since.max(ProtocolVersion::OLDEST),
-                version.max(ProtocolVersion::OLDEST),
-                "{response:?}"
-            );
+            assert_eq!(since, version.max(ProtocolVersion::OLDEST), "{response:?}");
         }
     }
 }
@@ -121,7 +113,7 @@ fn every_variant_that_version_6_lacks_has_a_sample() {
 fn every_refusal_can_be_told_to_an_old_client() {
     let responses = VERSIONS.into_iter().flat_map(|version| frames::<Response>(version.0, "response"));
     for refusal in responses.filter_map(Result::err) {
-        assert!(refusal.for_version(ProtocolVersion::OLDEST).since() <= ProtocolVersion::OLDEST);
+        assert_eq!(refusal.for_version(ProtocolVersion::OLDEST).since(), ProtocolVersion::OLDEST);
     }
 }
 

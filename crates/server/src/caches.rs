@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use pagefold_store::{ANNOUNCEMENTS, PackError};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,7 +33,7 @@ impl Node {
             Ok::<_, Refusal>(())
         };
         loop {
-            if !self.upgrade.is_complete(ProtocolVersion::V6) || note().await.is_err() {
+            if note().await.is_err() {
                 sleep(TRY_EVERY).await;
             } else if timeout(NOTE_EVERY, own.forgotten.notified()).await.is_ok() {
                 // No purge has asked it meanwhile.

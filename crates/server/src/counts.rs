@@ -17,7 +17,7 @@ use crate::keys::{Key, Swap};
 /// What a request says of its name's count.
 #[derive(Clone, Copy)]
 pub enum Counting {
-    /// It is not a [`Request::Counted`](pagefold_protocol::Request::Counted), as none of version 4 is.
+    /// It is not a [`Request::Counted`](pagefold_protocol::Request::Counted).
     Uncounted,
     /// It has this count, or has yet to be told one.
     Given(Option<u64>),

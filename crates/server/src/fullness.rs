@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::{Timestamp, words};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::NodeStatus;
-use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::PackStore;
 use pagefold_store::space::Space;
 use tokio::time::sleep;
@@ -41,9 +41,6 @@ impl Node {
     }
 
     async fn sample_space(&self) -> Result<bool, Refusal> {
-        if !self.upgrade.is_complete(ProtocolVersion::V5) {
-            return Ok(false);
-        }
         let store = self.archive.pack_store();
         let group = store.group_in(store.cell_of_group(self.members.home.number));
         let Some(group) = group.and_then(|number| self.groups.numbered(number)) else { return Ok(false) };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -120,15 +120,11 @@ impl Heartbeat {
         self.owners.accepting()?;
         let mut server = self.server();
         Arc::make_mut(&mut server.report).follows = follows;
-        let (reported, noted) = tokio::join!(self.members.report(server, self.load()), self.note_cache());
+        let (reported, noted) = tokio::join!(
+            self.members.report(server, self.load()),
+            self.cache.note_if_forgotten(&self.members.home)
+        );
         reported.and(noted)
-    }
-
-    async fn note_cache(&self) -> Result<(), Refusal> {
-        match self.groups.upgrade().is_complete(ProtocolVersion::V6) {
-            true => self.cache.note_if_forgotten(&self.members.home).await,
-            false => Ok(()),
-        }
     }
 
     /// Reports news without waiting for the heartbeat, which would repeat a report that fails.
@@ -144,7 +140,7 @@ impl Heartbeat {
     /// Takes the server off the list, once its table of owners is closed.
     pub async fn leave(&self) -> Result<(), Refusal> {
         let _reporting = self.reporting.lock().await;
-        self.note_cache().await?;
+        self.cache.note_if_forgotten(&self.members.home).await?;
         self.members.leave(&self.address).await
     }
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::future::{join_all, ready, select_ok};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::identity::{Identity, Introduction, MOST_KNOWN, ServerId};
-use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::{Op, Write};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -197,7 +197,7 @@ impl Run {
             server: self.id,
             address: self.address.clone(),
             is_alone: self.is_alone(),
-            admits_nameless: !self.groups.upgrade().is_complete(ProtocolVersion::V5),
+            admits_nameless: false,
             // The store's own words are not for those who have shown no token.
             knows_any: self.knows_any(known).await.map_err(|_| "its commit store does not answer".into()),
         }

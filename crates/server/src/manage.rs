@@ -98,7 +98,6 @@ impl Node {
                 admin::Answer::Described("has no copies of deleted packs".into())
             }
             Cluster::Retire(step) => {
-                self.require_upgrade(pagefold_protocol::ProtocolVersion::V5, "cluster retire-cell").await?;
                 crate::retirement::take_step(&self.archive, &self.groups, grant, step).await?;
                 admin::Answer::Described("has taken that step".into())
             }
@@ -119,7 +118,6 @@ impl Node {
                     stream::iter(self.owners.serving()).map(|owner| async move { owner.activity().await });
                 admin::Answer::Activity(reports.buffered(REPORTS_AT_ONCE).collect().await)
             }
-            // Version 4 asks in the first way when it is refused in the second, and takes this answer to both.
             Cluster::Actions { since, after } | Cluster::ActionLog { since, after } => {
                 let (parts, next) = self.actions.read(&grant.databases, since, after).await?;
                 admin::Answer::ActionLog(parts, next)

@@ -203,9 +203,7 @@ impl Members {
         let samples = self.samples.lock();
         let member = samples.values().flat_map(|sample| &sample.members).find(|it| it.address == address);
         self.recent_outage().is_none()
-            && member.is_none_or(|it| {
-                it.version < ProtocolVersion::V5 || it.report.follows.iter().any(|(id, _)| *id == database)
-            })
+            && member.is_none_or(|it| it.report.follows.iter().any(|(id, _)| *id == database))
     }
 
     pub async fn leave(&self, address: &str) -> Result<(), Refusal> {

@@ -6,8 +6,8 @@ use futures::future::try_join_all;
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Error, History};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::storage::{Copies, Forget, Report, Request};
-use pagefold_protocol::{ProtocolVersion, Refusal};
 
 use crate::authorization::{allow, denied};
 use crate::manage::let_brief_pins_lapse;
@@ -34,7 +34,6 @@ impl Node {
             }
             Request::ForgetStoppedServers => self.forget_stopped_servers().await?,
             Request::Purge(time) | Request::PurgeRelative(time) => {
-                self.require_upgrade(ProtocolVersion::V5, "gc --purge").await?;
                 history.vouch_for(time);
                 let_brief_pins_lapse(owner).await;
                 history.purge().await.map_err(refusal::of)?;
@@ -44,7 +43,6 @@ impl Node {
                 return Err(denied("moving a database needs a token for all databases, *"));
             }
             Request::MoveToCell(cell) => {
-                self.require_upgrade(ProtocolVersion::V5, "move --cell").await?;
                 history.move_to_cell(cell.into()).await.map_err(refusal::of)?;
             }
         }

@@ -394,7 +394,7 @@ fn a_holder_can_come_back_though_its_tenant_has_no_memory_left() {
     let _hoard = hoard(&server, &token, 512);
     let mut second = Writers { client: Raw::connect(&server.pagefold, Some(&token)), ..first };
     second.client.ask(&Request::Probe(None)).unwrap();
-    second.send(holder, Step::ReclaimLock(name));
+    second.send(holder, Step::Reclaim(pagefold_protocol::transaction::HeldLock::Exclusive(name)));
     assert!(matches!(second.receive(), Ok(Reply::Reserved(true))));
     second.send(holder, Step::Commit(second.commit(0)));
     assert!(matches!(second.receive(), Ok(Reply::Saved { .. })));

@@ -11,11 +11,10 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, PageSet};
 use pagefold_protocol::conditions::Conditions;
-use pagefold_protocol::rows::MOST_RANGES;
+use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, Batch, Changes, Commit, Fetched, Request, Snapshot,
 };
-use pagefold_protocol::{ProtocolVersion, version_4};
 use pagefold_transaction::{Conversion, EntryMaker, FileState, IndexBuild, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
@@ -118,8 +117,8 @@ impl TransactionContext<'_> {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Option<Saved>, Error> {
         self.session.remote.note_commit();
-        let fits = plan.rows().changes.len() <= MOST_RANGES
-            && plan.rows().changed_bytes() <= version_4::MOST_CHANGED_BYTES;
+        let fits =
+            plan.rows().changes.len() <= MOST_RANGES && plan.rows().changed_bytes() <= MOST_CHANGED_BYTES;
         let mut refusal = match fits.then(|| self.deliver(transaction, plan, busy_handler)) {
             Some(Err(conflict @ Error::Conflict { .. })) => conflict,
             Some(outcome) => return outcome,
@@ -250,12 +249,6 @@ impl TransactionContext<'_> {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
         self.session.remote.notice_hang_up();
-        if self.session.remote.version() < ProtocolVersion::V5
-            && plan.rows().changed_bytes() > version_4::MOST_CHANGED_BYTES
-        {
-            self.session.retries_by_pages = true;
-            return Ok(Outcome::Answered(Answer::Lost(AbortReason::ModeLapsed(PageNo::FIRST))));
-        }
         let id = self.session.process.commit_id();
         let began = Instant::now();
         let mut sequences = plan.sequences().cloned();
@@ -304,9 +297,7 @@ impl TransactionContext<'_> {
         sequences.iter().filter(|_| !makers.is_empty()).for_each(|used| replaced -= &used.pages);
         let conditions = Conditions {
             rows: plan.rows().clone(),
-            sequences: sequences
-                .filter(|_| self.session.remote.version() >= ProtocolVersion::V5)
-                .map(Box::new),
+            sequences: sequences.map(Box::new),
             is_exclusive: self.reservation.is_insisted_on && discarded.is_none(),
             discarded: discarded.map(Box::new),
             bases: file.read_set().bases(replaced.iter().map(PageNo)),

@@ -7,7 +7,6 @@
 use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, PageSet};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::protection::{Indexing, PagesWanted, Protection, TreeSet};
 use pagefold_protocol::transaction::{AbortReason, Answer, Request, Snapshot, Want};
 use pagefold_transaction::{FileState, Footing, Movable, PageSource, Transaction};
@@ -24,7 +23,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const UNASKED_WAIT: Duration = Duration::from_millis(500);
 /// After each so many pages it looks whether the running statement is one that has been large before.
 const PAGES_BETWEEN_LOOKS: usize = 48;
-/// An owner of version 4 sets no pages aside, and its other commits take the lowest. They are left this many.
+/// An owner that has no room for the request sets no pages aside, and its other commits take the lowest. They are left this many.
 const LEFT_TO_OTHERS: u32 = 256;
 
 impl TransactionContext<'_> {
@@ -156,10 +155,7 @@ impl TransactionContext<'_> {
                 false => !turn.is_alone || self.advice.purpose == Some(Purpose::Bulk),
             };
         let has_trees = turn.protection.asked.is_some();
-        if !(has_trees || may_share)
-            || session.remote.version() < ProtocolVersion::V5
-            || !file.read_catalog(self)?
-        {
+        if !(has_trees || may_share) || !file.read_catalog(self)? {
             return Ok(None);
         }
         self.spare_table(file)?;
@@ -233,11 +229,10 @@ impl TransactionContext<'_> {
                 self.session.advance(&changes);
                 file.move_with_rows(snapshot, self)?;
             }
-            // An owner that has no room for this, or a new one that is too old for it, may well take the commit.
+            // An owner that has no room for this may well take the commit.
             Ok(Answer::Granted { .. } | Answer::Lost(AbortReason::NoTurn)) | Err(Error::Busy(_)) => {}
             // The commit will say that.
             Err(Error::ReadOnly) => {}
-            Err(_) if self.session.remote.version() < ProtocolVersion::V5 => {}
             Ok(Answer::Lost(loss)) => file.lose(loss, self),
             other => return other.and(Err(Error::unexpected_answer())),
         }
@@ -253,19 +248,16 @@ impl TransactionContext<'_> {
     ) -> Result<PageSet, Error> {
         let wanted =
             PagesWanted { snapshot: file.snapshot().version, own: own.clone(), count, is_more: false };
-        let is_understood = |this: &Self| this.session.remote.version() >= ProtocolVersion::V5;
         self.advice.turn.note_request();
-        match is_understood(self).then(|| self.session.remote.ask(&Request::SetAside(wanted))) {
-            Some(Ok(Answer::FreePages(pages))) => Ok(pages),
-            Some(other) if is_understood(self) && !matches!(other, Err(Error::Busy(_))) => {
-                other.and(Err(Error::unexpected_answer()))
-            }
-            _ if own.is_empty() => self.guess_places(file.snapshot(), count),
-            _ => Ok(own.clone()),
+        match self.session.remote.ask(&Request::SetAside(wanted)) {
+            Ok(Answer::FreePages(pages)) => Ok(pages),
+            Err(Error::Busy(_)) if own.is_empty() => self.guess_places(file.snapshot(), count),
+            Err(Error::Busy(_)) => Ok(own.clone()),
+            other => other.and(Err(Error::unexpected_answer())),
         }
     }
 
-    /// The same from an owner of version 4, or one that has no room for the request.
+    /// The same from an owner that has no room for the request.
     fn guess_places(&mut self, snapshot: Snapshot, count: u32) -> Result<PageSet, Error> {
         let newest = match self.newest_snapshot() {
             // An overloaded owner turns new readers away. That must not cost a large transaction its commit.

@@ -14,8 +14,6 @@ pub struct Acquaintance {
     seeds: HashSet<String>,
     /// Some servers of the cluster, the last that was met first.
     known: VecDeque<ServerId>,
-    /// What they have said of servers that are too old to say who they are.
-    admits_nameless: bool,
     /// The server of the cluster that last answered at each of the URL's addresses.
     at_seeds: HashMap<String, Identity>,
     /// The URL's addresses at which a stranger last answered.
@@ -43,7 +41,6 @@ impl Acquaintance {
             process: random_process(),
             seeds: seeds.into_iter().collect(),
             known: VecDeque::new(),
-            admits_nameless: true,
             at_seeds: HashMap::new(),
             strange_seeds: HashSet::new(),
         }
@@ -61,24 +58,21 @@ impl Acquaintance {
         Introduction { known, process: self.process }
     }
 
-    /// Judges the server at an address by what it has answered, which is nothing if it is too old. `None` if another was
+    /// Judges the server at an address by what it has answered. `None` if another was
     /// met meanwhile, so that it has to be asked again.
     pub fn admit(
         &mut self,
         address: &str,
         shown: &Introduction,
-        identity: Option<&Identity>,
+        identity: &Identity,
     ) -> Result<Option<Admission>, String> {
         let is_seed = self.seeds.contains(address);
         let is_ours = match identity {
-            None => self.admits_nameless,
             // It is in no other server's records, but for those that it has copied.
-            Some(identity) if identity.is_alone && !is_seed => false,
-            Some(_) if self.known.is_empty() => true,
-            Some(_) if !shown.known.iter().any(|it| self.knows(*it)) => return Ok(None),
-            Some(identity) => {
-                identity.knows_any.clone().map_err(|why| format!("{address} is unwell: {why}"))?
-            }
+            _ if identity.is_alone && !is_seed => false,
+            _ if self.known.is_empty() => true,
+            _ if !shown.known.iter().any(|it| self.knows(*it)) => return Ok(None),
+            _ => identity.knows_any.clone().map_err(|why| format!("{address} is unwell: {why}"))?,
         };
         let admission = match (is_ours, is_seed) {
             (true, _) => Admission::SameCluster,
@@ -127,11 +121,8 @@ impl Acquaintance {
             || self.at_seeds.get(seed).is_some_and(|it| it.is_alone)
     }
 
-    fn note(&mut self, address: &str, identity: Option<&Identity>) {
+    fn note(&mut self, address: &str, identity: &Identity) {
         self.strange_seeds.remove(address);
-        self.at_seeds.remove(address);
-        let Some(identity) = identity else { return };
-        self.admits_nameless = identity.admits_nameless;
         self.known.retain(|known| known.position != identity.server.position);
         self.known.push_front(identity.server);
         self.known.truncate(MOST_KNOWN);
@@ -153,22 +144,22 @@ mod tests {
 
     fn having_met(seeds: &[&str], first: Identity) -> Acquaintance {
         let mut it = Acquaintance::new(seeds.iter().map(|seed| seed.to_string()));
-        assert_eq!(meet(&mut it, seeds[0], Some(first)), Some(SameCluster));
+        assert_eq!(meet(&mut it, seeds[0], first), Some(SameCluster));
         it
     }
 
-    fn meet(it: &mut Acquaintance, address: &str, identity: Option<Identity>) -> Option<Admission> {
-        it.admit(address, &it.introduction(), identity.as_ref()).ok().map(Option::unwrap)
+    fn meet(it: &mut Acquaintance, address: &str, identity: Identity) -> Option<Admission> {
+        it.admit(address, &it.introduction(), &identity).ok().map(Option::unwrap)
     }
 
     #[test]
     fn a_url_stands_for_another_cluster_only_once_most_of_its_addresses_do() {
         let mut it = having_met(&["a", "b", "c"], server(1, false));
         for _ in 0..3 {
-            assert_eq!(meet(&mut it, "b", Some(server(2, false))), None);
-            assert_eq!(meet(&mut it, "learned", Some(server(3, false))), None);
+            assert_eq!(meet(&mut it, "b", server(2, false)), None);
+            assert_eq!(meet(&mut it, "learned", server(3, false)), None);
         }
-        assert_eq!(meet(&mut it, "c", Some(server(4, false))), Some(NewCluster));
+        assert_eq!(meet(&mut it, "c", server(4, false)), Some(NewCluster));
         assert_eq!(it.introduction().known, [server(4, false).server]);
     }
 
@@ -177,31 +168,20 @@ mod tests {
         let lone = |run| Identity { is_alone: true, ..server(run, true) };
         let mut it = having_met(&["a", "dead"], lone(1));
         assert_eq!(it.way_to("own1").unwrap().0, "a");
-        assert_eq!(meet(&mut it, "own1", Some(lone(2))), None);
-        assert_eq!(meet(&mut it, "a", Some(Identity { knows_any: Ok(false), ..lone(3) })), Some(NewCluster));
-    }
-
-    #[test]
-    fn a_server_that_cannot_say_who_it_is_is_used_only_during_an_upgrade() {
-        let mut it = having_met(&["a"], Identity { admits_nameless: true, ..server(1, false) });
-        assert_eq!(meet(&mut it, "old", None), Some(SameCluster));
-        assert_eq!(meet(&mut it, "b", Some(server(2, true))), Some(SameCluster));
-        assert_eq!(meet(&mut it, "old", None), None);
+        assert_eq!(meet(&mut it, "own1", lone(2)), None);
+        assert_eq!(meet(&mut it, "a", Identity { knows_any: Ok(false), ..lone(3) }), Some(NewCluster));
     }
 
     #[test]
     fn of_two_servers_that_are_met_at_once_the_second_is_asked_about_the_first() {
         let mut it = having_met(&["a", "b"], server(1, false));
-        assert_eq!(it.admit("b", &Introduction::default(), Some(&server(2, false))), Ok(None));
+        assert_eq!(it.admit("b", &Introduction::default(), &server(2, false)), Ok(None));
     }
 
     #[test]
     fn a_server_that_cannot_tell_is_neither_used_nor_taken_for_a_new_cluster() {
         let mut it = having_met(&["a"], server(1, false));
-        assert_eq!(
-            meet(&mut it, "a", Some(Identity { knows_any: Err("down".into()), ..server(2, true) })),
-            None
-        );
+        assert_eq!(meet(&mut it, "a", Identity { knows_any: Err("down".into()), ..server(2, true) }), None);
         assert_eq!(it.introduction().known, [server(1, false).server]);
     }
 }

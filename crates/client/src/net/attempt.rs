@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use pagefold_access::tls::{Session, Trust};
-use pagefold_protocol::identity::Introduction;
+use pagefold_protocol::identity::{Identity, Introduction};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
@@ -35,7 +35,7 @@ enum Stage {
 
 pub enum Advance {
     Unfinished(Attempt),
-    Met(Box<Meeting>),
+    Met(Box<(Meeting, Identity)>),
 }
 
 impl Attempt {
@@ -93,8 +93,8 @@ impl Attempt {
                 }
             }
             (Stage::Meeting(mut meeting), _) => match meeting.go_on()? {
-                true => Ok(Advance::Met(meeting)),
-                false => same(Stage::Meeting(meeting), 5000),
+                Some(identity) => Ok(Advance::Met((*meeting, identity).into())),
+                None => same(Stage::Meeting(meeting), 5000),
             },
         }
     }

@@ -9,6 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use pagefold_protocol::identity::Identity;
+
 use super::attempt::{Advance, Attempt};
 use super::baton::Baton;
 use super::failure::{Failure, Fault};
@@ -211,15 +213,13 @@ impl Round {
         &mut self,
         name: &str,
         address: SocketAddr,
-        meeting: Meeting,
+        (meeting, identity): (Meeting, Identity),
         network: &Network,
     ) -> Result<Option<Link>, Failure> {
         // Whatever has answered says more than the addresses at which nothing has.
         self.failure = None;
         // One stranger among a name's servers does not make it another cluster's name.
-        if meeting.identity.as_ref().is_some_and(|it| it.knows_any == Ok(false))
-            && !meeting.shown.known.is_empty()
-        {
+        if identity.knows_any == Ok(false) && !meeting.shown.known.is_empty() {
             self.strangers.insert(address);
             let servers = self.addresses.iter().filter(|it| it.is_ipv4() == address.is_ipv4()).count();
             if 2 * self.strangers.len() <= servers {
@@ -228,14 +228,14 @@ impl Round {
                 )));
             }
         }
-        if !network.admit(name, &meeting).map_err(Failure::of_server)? {
+        if !network.admit(name, &meeting.shown, &identity).map_err(Failure::of_server)? {
             return Ok(None);
         }
         let (token, edition) = network.credentials.token();
         token
             .map_or(Ok(()), |it| meeting.wire.show_token(it))
             .map_err(|it| Failure::to_connect(name, &it))?;
-        Ok(Some(Link::new(name, meeting, edition)))
+        Ok(Some(Link::new(name, meeting, identity, edition)))
     }
 }
 

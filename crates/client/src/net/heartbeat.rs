@@ -21,7 +21,7 @@ use super::route::{Inquiry, Route};
 use super::{Network, Outcome, Remote};
 use crate::{Error, lock};
 
-/// A fifth of the time for which a server before version 4 lets one who is alone be silent.
+/// How often an owner hears that a holder's process is alive.
 const PERIOD: Duration = Duration::from_millis(100);
 
 /// The thread outlasts its last connection by this many periods, so that a busy process does not keep starting one.

@@ -37,7 +37,7 @@ struct State {
     seen: Vec<Snapshot>,
     /// The link over which an owner last had those.
     link: Weak<Link>,
-    /// That owner's server, unless it is too old to say.
+    /// That owner's server.
     server: Option<ServerId>,
 }
 
@@ -101,7 +101,7 @@ impl Lineage {
         let is_settled = state.seen == shown;
         if is_settled {
             let seen = shown.iter().copied().max_by_key(|it| it.version).into_iter().collect();
-            *state = State { seen, link: Arc::downgrade(link), server: link.server() };
+            *state = State { seen, link: Arc::downgrade(link), server: Some(link.server()) };
         }
         is_settled
     }
@@ -110,7 +110,7 @@ impl Lineage {
     /// may not, since the present one was not shown what it says.
     pub(super) fn accept(&self, link: &Link, newest: Option<Snapshot>) -> bool {
         let mut state = lock(&self.state);
-        if state.server != link.server() || self.lost.get().is_some() {
+        if state.server != Some(link.server()) || self.lost.get().is_some() {
             return false;
         }
         match (state.seen.first_mut(), newest) {

@@ -14,7 +14,7 @@ use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
 use pagefold_protocol::identity::{Identity, ServerId};
 use pagefold_protocol::stopwatch::Reading;
-use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Request, Response, transaction, version_4};
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Request, Response, transaction};
 use serde::Serialize;
 
 use super::health::Health;
@@ -37,7 +37,7 @@ pub struct Link {
     pub address: String,
     /// What the server understands.
     pub version: ProtocolVersion,
-    identity: Option<Identity>,
+    identity: Identity,
     /// The edition of the token that it has shown.
     token: u64,
     wire: Wire,
@@ -65,7 +65,12 @@ struct Slot {
 }
 
 impl Link {
-    pub fn new(address: &str, Meeting { wire, decoder, identity, .. }: Meeting, token: u64) -> Self {
+    pub fn new(
+        address: &str,
+        Meeting { wire, decoder, .. }: Meeting,
+        identity: Identity,
+        token: u64,
+    ) -> Self {
         let version = decoder.version().expect("the server has answered");
         let decoder = Some(decoder);
         let state = State {
@@ -90,9 +95,9 @@ impl Link {
         self.is_broken() && lock(&self.state).failure.is_none()
     }
 
-    /// Who answers, unless it is too old to say.
-    pub fn server(&self) -> Option<ServerId> {
-        self.identity.as_ref().map(|identity| identity.server)
+    /// Who answers.
+    pub fn server(&self) -> ServerId {
+        self.identity.server
     }
 
     /// The least that the server's stopwatch shows now, if it has told of one.
@@ -102,12 +107,12 @@ impl Link {
 
     /// Whether it leads to the server with this address, be that the one that was dialled or the one that it advertises.
     pub fn leads_to(&self, address: &str) -> bool {
-        self.address == address || self.identity.as_ref().is_some_and(|identity| identity.address == address)
+        self.address == address || self.identity.address == address
     }
 
     /// Whether it was dialled at the address that the server gives out itself.
     pub fn is_advertised(&self) -> bool {
-        self.identity.as_ref().is_some_and(|identity| identity.address == self.address)
+        self.identity.address == self.address
     }
 
     /// What stands for the response to a request that the server would not understand, and so is not sent.
@@ -336,24 +341,13 @@ impl Link {
     }
 
     fn deliver(&self, decoder: &mut Decoder) -> Result<(), FrameError> {
-        while let Some(mut frame) = decoder.frame::<Response>()? {
-            if self.version == ProtocolVersion::V4 {
-                frame.message = frame.message.map_err(version_4::read_refusal);
-            }
+        while let Some(frame) = decoder.frame::<Response>()? {
             let sleeper = lock(&self.state).put(frame);
             if let Some(thread) = sleeper {
                 thread.unpark();
             }
         }
         Ok(())
-    }
-}
-
-impl Drop for Link {
-    fn drop(&mut self) {
-        if self.is_broken() && self.version < ProtocolVersion::V5 {
-            self.wire.close();
-        }
     }
 }
 

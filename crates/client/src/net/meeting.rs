@@ -13,38 +13,30 @@ pub struct Meeting {
     pub wire: Wire,
     pub decoder: Decoder,
     pub shown: Introduction,
-    /// The answer. A server before version 5 gives none.
-    pub identity: Option<Identity>,
 }
 
 impl Meeting {
     pub fn start(wire: Wire, shown: Introduction) -> io::Result<Self> {
         wire.write(&frame::greeting_with(&shown), &|| false)?;
-        Ok(Self { wire, decoder: Decoder::default(), shown, identity: None })
+        Ok(Self { wire, decoder: Decoder::default(), shown })
     }
 
-    /// Goes on for a moment, and says whether the server has said all that it will.
-    pub fn go_on(&mut self) -> io::Result<bool> {
+    /// Goes on for a moment, and returns who the server is, once it has said.
+    pub fn go_on(&mut self) -> io::Result<Option<Identity>> {
         self.wire.read(&mut self.decoder)?;
         self.take_answer().map_err(io::Error::other)
     }
 
-    fn take_answer(&mut self) -> Result<bool, FrameError> {
+    fn take_answer(&mut self) -> Result<Option<Identity>, FrameError> {
         loop {
             let frame = self.decoder.frame::<Response>()?;
             match (self.decoder.version(), frame.map(|frame| frame.message)) {
-                (None, _) => return Ok(false),
-                (Some(version), _)
-                    if version < ProtocolVersion::OLDEST || !self.decoder.has_named_version() =>
-                {
+                (None, _) => return Ok(None),
+                (Some(version), _) if version < ProtocolVersion::OLDEST => {
                     return Err(FrameError::OldServer);
                 }
-                (Some(version), _) if version < ProtocolVersion::V5 => return Ok(true),
-                (_, None) => return Ok(false),
-                (_, Some(Ok(Answer::Identity(identity)))) => {
-                    self.identity = Some(identity);
-                    return Ok(true);
-                }
+                (_, None) => return Ok(None),
+                (_, Some(Ok(Answer::Identity(identity)))) => return Ok(Some(identity)),
                 // A sign of life.
                 (_, Some(_)) => {}
             }

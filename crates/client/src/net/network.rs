@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster};
-use pagefold_protocol::identity::Introduction;
+use pagefold_protocol::identity::{Identity, Introduction};
 use pagefold_protocol::{Answer, Change, Handle, Name, Refusal, Request, Response, recovery};
 
 use super::acquaintance::{Acquaintance, Admission};
@@ -18,7 +18,6 @@ use super::crowd::Crowd;
 use super::failure::{Failure, Fault};
 use super::heartbeat::Heartbeat;
 use super::link::Link;
-use super::meeting::Meeting;
 use super::names::Names;
 use super::neighbours::Neighbours;
 use super::outage::{Outage, Try};
@@ -101,16 +100,6 @@ impl Network {
     /// Asks whichever server will answer.
     pub fn ask_any(&self, request: Cluster) -> Result<Result<admin::Answer, Refusal>, Error> {
         self.ask_first(None, request, &mut self.deadline(), &mut |_| Ok(()))
-    }
-
-    /// The same, but `None` if that server's release is too old for the request.
-    pub fn ask_if_known(&self, request: Cluster) -> Result<Option<admin::Answer>, Error> {
-        let (server, since) = (self.any_server(), <Request>::Cluster(request.clone()).oldest_server());
-        let is_too_old = || matches!(self.poll_link(&server), Poll::Ready(Ok(link)) if link.version < since);
-        match self.ask_first(Some(server.clone()), request, &mut self.deadline(), &mut |_| Ok(()))? {
-            Err(Refusal::Unavailable(_)) if is_too_old() => Ok(None),
-            answer => Ok(Some(answer?)),
-        }
     }
 
     /// The same, but it starts with a server of the caller's choice.
@@ -291,8 +280,13 @@ impl Network {
     }
 
     /// Fails unless the server that has answered at an address is of the cluster. False if it has to be asked again.
-    pub(super) fn admit(&self, address: &str, meeting: &Meeting) -> Result<bool, String> {
-        let admission = lock(&self.acquaintance).admit(address, &meeting.shown, meeting.identity.as_ref())?;
+    pub(super) fn admit(
+        &self,
+        address: &str,
+        shown: &Introduction,
+        identity: &Identity,
+    ) -> Result<bool, String> {
+        let admission = lock(&self.acquaintance).admit(address, shown, identity)?;
         if admission == Some(Admission::NewCluster) {
             // Open connections keep their links while those last. Whatever they reach after that has to have their history.
             self.names.forget_all();

@@ -37,7 +37,7 @@ impl Touch {
     /// Gives one sign, and says whether the server has taken it.
     pub(crate) fn give(&mut self, network: &Network) -> bool {
         let request = <Request>::Cluster(Cluster::Region(region::Request::KeepInTouch));
-        let Some(link) = self.link(network).filter(|it| it.version >= request.oldest_server()) else {
+        let Some(link) = self.link(network) else {
             return false;
         };
         self.used.retain(|it| !Arc::ptr_eq(it, &link));

@@ -87,7 +87,7 @@ impl Wire {
         self.socket.get().is_ok_and(|socket| peek(socket) == Err(Errno::AGAIN))
     }
 
-    /// Resets the connection. A server of version 4 takes one that is closed in good order for the death of its process.
+    /// Resets the connection. What is still unsent is dropped.
     pub fn close(&self) {
         let Ok(socket) = self.socket.get() else { return };
         #[cfg(target_os = "linux")]

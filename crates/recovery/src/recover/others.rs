@@ -98,7 +98,7 @@ impl Recovery<'_> {
         let servers = match self.cluster.step(Request::CallOthers(fenced)).await {
             Ok(Answer::Unreached(servers)) => servers,
             Ok(_) => return Err(unexpected()),
-            // A cell is down, or the server is of version 4 and makes no calls.
+            // A cell is down.
             Err(error @ pagefold_client::Error::Unavailable(_)) => {
                 return Ok(Some(format!(
                     "The old cluster's servers were not called, so make sure that they are down: {error}."

@@ -15,8 +15,7 @@ pub(super) async fn list(cluster: &Cluster) -> Result<Vec<Untold>, Error> {
         let after = all.last().map(|it| it.database).unwrap_or_default();
         match cluster.step(Request::ListUntold { after }).await? {
             Answer::Untold(more) if !more.is_empty() => all.extend(more),
-            // An earlier release keeps none, and is asked the time instead.
-            Answer::Untold(_) | Answer::Time { .. } => return Ok(all),
+            Answer::Untold(_) => return Ok(all),
             _ => return Err(unexpected()),
         }
     }

@@ -81,7 +81,6 @@ impl Cluster {
     pub async fn resume(&self, seen: &Overview, forgets: bool) -> Result<(), Error> {
         let change = if forgets { Change::ForgetFollower } else { Change::Resume };
         let Overview { ties, server, .. } = self.change_from(seen, change).await?;
-        // A server of protocol version 5 has only been asked for the ties.
         if ties.followed().is_some() {
             return Err(Error::Refused("this cluster is the follower; run that on its source".into()));
         } else if ties.is_fenced {

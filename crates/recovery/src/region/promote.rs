@@ -79,7 +79,7 @@ pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Erro
     pair.open_all(&mut promoted, own.ties.promotion.is_none()).await?;
     if is_reached || own.ties.promotion.is_some() {
         match pair.fence_again(own.identity).await {
-            // A server of protocol version 5 heeds no seal.
+            // A source of 0.1.0 keeps no seal while it has a server of an earlier release.
             Ok(false) if promoted.is_whole => {
                 return Err(Error::Refused(
                     "the follower is promoted, but the source's fence was lifted meanwhile, so that may have later commits. \

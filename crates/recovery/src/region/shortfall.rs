@@ -60,7 +60,7 @@ impl Cluster {
         }
     }
 
-    /// For a cluster that gives no overview, as one with a server of version 4 does not.
+    /// For a cluster that gives no overview.
     async fn has_no_regions(&self) -> bool {
         let status = self.call(|admin| admin.status()).await;
         status.is_ok_and(|status| status.nodes.iter().all(|node| node.role != "region"))

@@ -1,7 +1,6 @@
 //! Whether every server has taken up the same keys and revocations.
 
 use pagefold_access::KeyringSummary;
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::admin::NodeStatus;
 
 use super::{Member, Members, STALE};
@@ -17,13 +16,10 @@ impl Members {
         const OUTDATED: &str = "can't use its keyring's file";
         let own = self.keyring()?;
         let others = all.iter().filter(|it| it.address != address && !self.is_silent(it, STALE));
-        let troubles = others.filter_map(|Member { address: other, keyring, version, .. }| match keyring {
+        let troubles = others.filter_map(|Member { address: other, keyring, .. }| match keyring {
             Some(keyring) if keyring.is_outdated => Some(format!("{other} {OUTDATED}")),
             Some(keyring) if keyring.hash != own.hash => {
                 Some(format!("{other} has other keys or revocations than {address}"))
-            }
-            None if own.has_revocations && *version < ProtocolVersion::V5 => {
-                Some(format!("{other} can't read a keyring that revokes a token, until it is upgraded"))
             }
             _ => None,
         });

@@ -457,7 +457,7 @@ impl Inbox<'_> {
         let Some((frame, version)) = frame?.zip(version) else { return Ok(false) };
         // A client reads its socket only while it waits for an answer.
         if frame.id != frame::ONE_WAY
-            && version >= ProtocolVersion::V6
+            && version >= ProtocolVersion::OLDEST
             && self.client_session.process.is_some()
             && self.stopwatch_shown.is_none_or(|shown| shown.elapsed() > READING_EVERY)
         {

@@ -115,7 +115,7 @@ impl Node {
         let own_clock = options.clock.clone();
         let logged_fork =
             Actions::new(groups.clone(), packs.clone(), move || own_clock.wall()).into_logged_fork();
-        let (upgrade, known, may_reshape) = (groups.upgrade(), groups.clone(), options.may_reshape.clone());
+        let known = groups.clone();
         let restarts = Arc::<Restarts>::default();
         let (watched, restarted) = (restarts.clone(), groups.clone());
         let last_restart = move |id| {
@@ -128,7 +128,6 @@ impl Node {
             is_out_of_reach: Arc::new(move |group| {
                 known.numbered(group).is_none() && known.numbers().contains(&group)
             }),
-            may_reshape: Arc::new(move || upgrade.is_complete(ProtocolVersion::V5) && may_reshape()),
             logged_fork,
             ..options
         };

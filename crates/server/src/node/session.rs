@@ -132,12 +132,12 @@ impl ClientSession {
 
     /// Whether a request is one of those by which a holder finds its owner and keeps its lock.
     pub fn is_claim(&mut self, request: &Request) -> bool {
-        use transaction::Request::{ConfirmReservation, PredicateLock, Reclaim, ReclaimLock, Renew};
+        use transaction::Request::{ConfirmReservation, PredicateLock, Reclaim, Renew};
         match request {
             Request::Cluster(Cluster::Route { .. } | Cluster::RouteHolder { .. })
             | Request::Compare(..)
             | Request::Probe(_) => true,
-            Request::Transaction(_, _, Reclaim(_) | ReclaimLock(_) | Renew | ConfirmReservation) => true,
+            Request::Transaction(_, _, Reclaim(_) | Renew | ConfirmReservation) => true,
             Request::Transaction(database, handle, PredicateLock(_)) => {
                 let caller = Caller { peer: self.id, handle: *handle };
                 self.owner_entry(*database).is_some_and(|entry| entry.owner.has_invited(caller))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use tokio::time::{Instant, sleep};
 
 use super::Handovers;
@@ -50,8 +50,6 @@ pub async fn keep_standbys(handovers: &Handovers) {
 /// Each database that has a standby or should have one, and what that should do.
 fn duties(Handovers { planner, owners, .. }: &Handovers) -> Vec<(Arc<OwnerEntry>, Option<Duty>)> {
     let busy_load = planner.groups.host().standby_load;
-    // A standby of version 4 knows only one way to follow.
-    let may_be_light = planner.groups.upgrade().is_complete(ProtocolVersion::V5);
     let weigh = |entry: Arc<OwnerEntry>| {
         let tracker = entry.tracker.lock();
         let (duty, is_in_use) = (tracker.standby.as_ref().map(|it| it.duty), tracker.is_in_use());
@@ -64,7 +62,7 @@ fn duties(Handovers { planner, owners, .. }: &Handovers) -> Vec<(Arc<OwnerEntry>
     all.sort_by_key(|(_, rank, ..)| std::cmp::Reverse(*rank));
     let decide = |(place, (entry, _, load, is_in_use))| match place {
         ..MOST_FOLLOWED_CLOSELY if load >= busy_load => (entry, Some(Duty::Close)),
-        ..MOST_REPORTED if is_in_use && may_be_light => (entry, Some(Duty::Light)),
+        ..MOST_REPORTED if is_in_use => (entry, Some(Duty::Light)),
         _ => (entry, None),
     };
     all.into_iter().enumerate().map(decide).collect()
@@ -80,12 +78,7 @@ async fn review(handovers: &Handovers, entry: &OwnerEntry, duty: Option<Duty>) -
     if let Some(Appointment { server, duty: given, made }) = &current {
         let pool = planner.members.servers(&server.home, LONGEST_BEAT).await;
         let report = pool.iter().find(|it| it.address == server.address).map(|it| &it.report);
-        let mut is_following = report.is_some_and(|it| it.follows.iter().any(|(id, _)| *id == entry.id()));
-        if report.is_some_and(|it| it.cache_bytes == 0) {
-            // Version 4 says so only in the record.
-            is_following =
-                Standby::key(&*planner.groups.of(entry.id()).await?, entry.id()).get().await?.is_some();
-        }
+        let is_following = report.is_some_and(|it| it.follows.iter().any(|(id, _)| *id == entry.id()));
         // After an outage of the commit store nobody has reported lately, and that says nothing of the standby.
         let is_excused = made.elapsed() < STALE && report.is_some() || !planner.members.is_in_touch();
         if is_following || is_excused {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::{DatabaseId, Epoch, Timestamp};
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -64,10 +64,6 @@ impl Placed {
         entry: &OwnerEntry,
         change: impl FnOnce(&mut Self),
     ) -> Result<Self, Refusal> {
-        // Until then there is no planner to heed it.
-        if !groups.upgrade().is_complete(ProtocolVersion::V5) {
-            return Ok(Self::default());
-        }
         let group = groups.of(entry.id()).await?;
         let key = Self::key(&group, entry.id());
         let old = key.get().await?.unwrap_or_default();

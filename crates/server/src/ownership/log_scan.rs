@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt, stream};
 use pagefold_access::Access;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::first_log_entries;
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
@@ -157,9 +157,9 @@ impl Scan<'_> {
         earlier: &HashMap<String, Timestamp>,
     ) -> Result<Option<u64>, Refusal> {
         // A report that is dated ahead would pass for a recent one long after its server has died.
-        let is_at_work = |Member { address, reported, version, .. }: &Member| {
+        let is_at_work = |Member { address, reported, .. }: &Member| {
             self.reports.insert(address.clone(), *reported);
-            *version >= ProtocolVersion::V5 && earlier.get(address) != Some(reported)
+            earlier.get(address) != Some(reported)
         };
         self.node.members.nth_after(group, &self.node.address, count, is_at_work).await
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use pagefold_store::PackStore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -66,9 +66,7 @@ impl Planner {
     pub fn is_in_charge(&self) -> bool {
         let pool = self.members.known_servers(&self.members.home);
         let first = pool.iter().min_by_key(|it| (it.is_starved, Reverse(it.cores() as u32), it.key));
-        self.has_fast_failover()
-            && self.groups.upgrade().is_complete(ProtocolVersion::V5)
-            && first.is_some_and(|it| it.address == self.address)
+        self.has_fast_failover() && first.is_some_and(|it| it.address == self.address)
     }
 
     async fn plan_once(&self, plan: &mut Plan, now: Duration, packs: &dyn PackStore) -> Result<(), Refusal> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Follower, Pace};
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -290,11 +290,7 @@ impl Standbys {
         followed: &Followed,
         last_record: &mut Option<Standby>,
     ) -> bool {
-        // An owner of version 4 watches the counter at all times.
-        let is_watched = || {
-            *followed.duty.borrow() == Duty::Succeed
-                || !self.planner.groups.upgrade().is_complete(ProtocolVersion::V5)
-        };
+        let is_watched = || *followed.duty.borrow() == Duty::Succeed;
         let mut dismissed_at = None::<Instant>;
         while dismissed_at.is_none_or(|at| at.elapsed() < LINGER) && self.owners.accepting().is_ok() {
             let is_settled =

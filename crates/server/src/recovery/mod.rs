@@ -18,7 +18,7 @@ use pagefold_format::{DatabaseId, Locator, Version, words};
 use pagefold_history::{Archive, Checkpoint, DatabaseLabel, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State, Untold};
-use pagefold_protocol::{Name, ProtocolVersion, Refusal};
+use pagefold_protocol::{Name, Refusal};
 
 pub use self::backups::Backups;
 pub use self::borrowers::Borrowers;
@@ -336,9 +336,6 @@ impl Node {
         let ownership = OwnershipRecord::of(&self.groups, database).await?.ok_or(Refusal::NoDatabase)?;
         if ownership.state != OwnershipState::Recovering {
             return Ok(());
-        }
-        if checkpoint.is_reshaped() {
-            self.require_upgrade(ProtocolVersion::V5, "a database with layers of this release").await?;
         }
         self.check_claims(&checkpoint, copied_to).await?;
         self.claim_for_recovery(checkpoint.origin(), database).await?;

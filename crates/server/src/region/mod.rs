@@ -151,14 +151,14 @@ impl Region {
 
     /// Changes the ties, if they have any `serial` that is given. It succeeds only once every group has them, but tells all
     /// that it can in any case. Unless the cluster `keeps_seals`, any fence may be a sealed one.
-    async fn change(&self, change: &Change, serial: Option<u64>, keeps_seals: bool) -> Result<(), Refusal> {
+    async fn change(&self, change: &Change, serial: Option<u64>) -> Result<(), Refusal> {
         let (asked, first) = (self.guard.now(), self.groups.first());
         self.groups.every_store().await?;
         loop {
             let (stored, sealed) = (self.read(&first).await?, seal(&first).get().await?);
             let old = stored.clone().unwrap_or_default();
             let new = Record {
-                ties: ties::after_checked(&old.ties, change, serial, sealed.is_some() || !keeps_seals)?,
+                ties: ties::after_checked(&old.ties, change, serial, sealed.is_some())?,
                 ..old.clone()
             };
             let swaps = [

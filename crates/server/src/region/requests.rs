@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use pagefold_access::{Access, Grant};
 use pagefold_format::DatabaseId;
+use pagefold_protocol::Refusal;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::region::{Answer, Change, Overview, Peer, Request, Step};
-use pagefold_protocol::{ProtocolVersion, Refusal};
 use tokio::time::timeout;
 
 use super::{Region, progress};
@@ -21,7 +21,6 @@ const TO_STORE_TIES: Duration = Duration::from_secs(1);
 
 impl Node {
     pub async fn answer_for_region(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
-        self.require_upgrade(ProtocolVersion::V5, "a second region").await?;
         if let Request::Reserve { .. }
         | Request::Adopt(..)
         | Request::Publish(_)
@@ -37,9 +36,7 @@ impl Node {
             Request::Change(change) => return self.change_ties(&change, None).await,
             Request::ChangeFrom(serial, change) => return self.change_ties(&change, Some(serial)).await,
             Request::Seal(serial) => {
-                if self.upgrade.is_complete(ProtocolVersion::V6) {
-                    self.region.seal(serial).await?;
-                }
+                self.region.seal(serial).await?;
                 return self.overview().await;
             }
             Request::KeepTombstone(tombstone) => self.keep_tombstone(&tombstone).await?,
@@ -131,7 +128,7 @@ impl Node {
             self.check_fit_to_follow(source).await?;
         }
         tracing::warn!(?change, "the cluster's ties to another region are being changed");
-        self.region.change(change, serial, self.upgrade.is_complete(ProtocolVersion::V6)).await?;
+        self.region.change(change, serial).await?;
         match change {
             Change::Follow(_) | Change::AddFollower(_) => self.store_ties().await?,
             // These must work while the pack store is down. A recovery that misses one takes no writes until an operator acts.

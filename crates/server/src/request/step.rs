@@ -10,7 +10,7 @@ use pagefold_protocol::rows::{Acquire, Needs, PredicateLock};
 use pagefold_protocol::transaction::{
     AdvisoryLock, Batch, Commit, Footprint, HeldLock, Lookup, PREFETCH_BYTES, Position, Request, WriterHints,
 };
-use pagefold_protocol::{At, Handle, version_4};
+use pagefold_protocol::{At, Handle};
 
 use super::cost::{
     BROWSING_BYTES, NEWEST, Prices, opening, size_in_log, size_of_batch, size_of_needs, size_of_rows,
@@ -197,7 +197,7 @@ impl Step {
             Request::Reclaim(claim) => {
                 (Self::Turn(Turn::Reclaim(claim)), Profile { may_reclaim: true, ..ABOUT_A_TURN })
             }
-            Request::ReclaimLock(name) => Self::of(Request::Reclaim(version_4::read_held_lock(name)), owner),
+            Request::ReclaimLock(_) => Self::of(Request::Reclaim(HeldLock::Nothing), owner),
 
             Request::SetAside(wanted) => {
                 let profile = Profile {

@@ -45,7 +45,10 @@ impl Forger {
             6 if self.rng.u8(..4) == 0 => Request::ConvertLock { seen: Some(snapshot) },
             6 if self.rng.u8(..8) == 0 => Request::ConfirmReservation,
             6 if self.rng.u8(..8) == 0 => {
-                Request::ReclaimLock(LockName { generation: self.rng.u64(..), version: snapshot })
+                Request::Reclaim(pagefold_protocol::transaction::HeldLock::Exclusive(LockName {
+                    generation: self.rng.u64(..),
+                    version: snapshot,
+                }))
             }
             6 => Request::End { blamed: None },
             _ => {

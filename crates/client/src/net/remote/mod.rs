@@ -188,12 +188,7 @@ impl Remote {
 
     /// What the owner understands. Until it is found, this assumes the least.
     pub fn version(&self) -> ProtocolVersion {
-        self.known_version().unwrap_or(ProtocolVersion::OLDEST)
-    }
-
-    /// The same, but nothing while there is no link to the owner.
-    pub fn known_version(&self) -> Option<ProtocolVersion> {
-        self.route.current().map(|link| link.version)
+        self.route.current().map_or(ProtocolVersion::OLDEST, |link| link.version)
     }
 
     /// Sends a request that is safe to repeat until it is answered.
@@ -587,25 +582,12 @@ mod tests {
     }
 
     #[test]
-    fn a_new_request_is_sent_only_to_an_owner_that_understands_it() {
-        let send = |remote: &mut Remote, request: Request<&transaction::Request>| {
-            remote.send_any(&request, &mut remote.network.deadline()).map(drop)
-        };
-        let (mut old, mut new) = (line_to(&greeting_of(ProtocolVersion::V4)), line_to(&welcome()));
-        let compare = || Request::Compare(DatabaseId(1), Vec::new());
-        assert!(send(&mut old, compare()).unwrap_err().to_string().contains("older release"));
-        assert_eq!(send(&mut old, Request::Probe(None)), Ok(()));
-        assert_eq!(send(&mut new, compare()), Ok(()));
-        assert_eq!([old.version(), new.version()], [ProtocolVersion::V4, ProtocolVersion::CURRENT]);
-    }
-
-    #[test]
-    fn no_link_is_made_to_a_server_before_version_4() {
+    fn no_link_is_made_to_a_server_before_version_6() {
         let unnamed = [&frame::MAGIC[..], &frame::encode(1, &Response::Ok(Answer::Done)).unwrap()].concat();
-        for greeting in [unnamed, greeting_of(ProtocolVersion::V3)] {
+        for greeting in [unnamed, greeting_of(ProtocolVersion::V4), greeting_of(ProtocolVersion::V5)] {
             let network = line_to(&greeting).network;
             let asked = network.ask_at(&network.any_server(), &Request::Probe(None), &mut network.deadline());
-            assert!(asked.is_err_and(|why| why.ends_with("version 4; upgrade it")));
+            assert!(asked.is_err_and(|why| why.ends_with("version 6; upgrade it")));
         }
     }
 

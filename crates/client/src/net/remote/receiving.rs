@@ -75,9 +75,6 @@ impl Remote {
                 Outcome::Answered(answer)
             }
             Err(Refusal::NoRoom) => Outcome::Again(Retry::NoRoom),
-            Err(Refusal::Overloaded) => {
-                self.take_response(Err(Refusal::Crowded(Crowding::Requests, Duration::ZERO)), link)
-            }
             Err(Refusal::Crowded(why, after)) => {
                 let after = after.min(LONGEST_ABSENCE);
                 self.note_service(link);

@@ -49,7 +49,7 @@ impl Remote {
             Request::Manage(..) | Request::Counted(..) => self.route.poll_link(&self.network, deadline),
             _ => self.link_for_snapshot(deadline),
         })?;
-        if request.since() > link.version && request.oldest_server() > link.version {
+        if request.oldest_server() > link.version {
             return Poll::Ready(Err(Error::refused(link.too_old(), &self.route.name)));
         }
         if self.snapshot.is_none()
@@ -67,7 +67,7 @@ impl Remote {
         Poll::Ready(self.send_over(link, request))
     }
 
-    /// Finds the owner, and says what its stopwatch shows at least. One before version 6 has none.
+    /// Finds the owner, and says what its stopwatch shows at least.
     pub fn stopwatch(&mut self, deadline: &mut Deadline) -> Result<Option<Reading>, Error> {
         loop {
             if let Poll::Ready(link) = self.link_for_snapshot(deadline) {
@@ -186,11 +186,9 @@ impl Remote {
             Some(under_way) => under_way,
             None => {
                 let request = Request::Compare(route.id, seen.clone());
-                // An owner of version 4 can't be asked. It still refuses a client that is ahead of it.
-                let can_be_asked = request.oldest_server() <= link.version;
-                if !can_be_asked || seen.is_empty() {
+                if seen.is_empty() {
                     // Every history has that much, so there is no answer to wait for.
-                    let sent = can_be_asked.then(|| link.send(frame::ONE_WAY, &request).ok()).flatten();
+                    let sent = link.send(frame::ONE_WAY, &request);
                     (self.traffic.bytes_sent, under_way.has_news) =
                         (self.traffic.bytes_sent + sent.unwrap_or(0) as u64, true);
                     return Ok(route.lineage.settle(link, &seen, Comparison::Continues));
