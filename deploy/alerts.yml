@@ -43,6 +43,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has met damaged data. Its log names it. See docs/repairs.md."
+      - alert: PagefoldClocksDisagree
+        expr: increase(pagefold_clock_disagreements_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A writer's clock disagrees with that of {{ $labels.instance }}. Its log names the writer. See docs/history.md."
+      - alert: PagefoldTimesDisputed
+        expr: increase(pagefold_clock_disputes_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} or its writer has a wrong clock, and at= refuses the times between. See docs/history.md."
       - alert: PagefoldCommitsNotInPacks
         expr: pagefold_recovery_lag_seconds > 60
         for: 5m

@@ -8,7 +8,7 @@ const GROUPS: [(&str, &[&str]); 7] = [
     ("Getting started", &["demo", "serve", "run", "link", "import", "export"]),
     ("Databases", &["list", "create", "info", "set", "fork", "drop", "undrop"]),
     ("Many databases at once", &["migrate", "sql", "query", "changes"]),
-    ("History", &["log", "diff", "blame", "verify", "restore", "retention", "hold", "gc"]),
+    ("History", &["log", "diff", "blame", "verify", "restore", "retention", "hold", "gc", "trust-dates"]),
     ("Load and health", &["status", "top", "usage", "queries", "hot", "console", "doctor"]),
     ("Running a cluster", &["cluster", "node", "move", "token", "bench"]),
     ("Disasters", &["backup", "recover", "follow", "promote", "settle"]),

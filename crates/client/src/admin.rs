@@ -164,6 +164,14 @@ impl Admin {
         self.manage(name, Manage::Retain(window)).map(drop)
     }
 
+    /// Opens the times between two that writers' clocks have disputed, and says in words what has come of it.
+    pub fn trust_dates(&self, name: &str, from: Timestamp, to: Timestamp) -> Result<String, Error> {
+        match self.manage(name, Manage::TrustDates(from, to))? {
+            Answer::Admin(admin::Answer::Described(outcome)) => Ok(outcome),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
     /// A database's settings.
     pub fn settings(&self, name: &str) -> Result<DatabaseSettings, Error> {
         match self.manage(name, Manage::Settings)? {

@@ -1,10 +1,12 @@
 //! What a process's connections share.
 
+use std::fs::read_to_string;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use pagefold_format::CommitId;
+use pagefold_protocol::stopwatch::Machine;
 
 use crate::cache::Cache;
 use crate::net::{Credentials, Network};
@@ -34,6 +36,7 @@ struct Shared {
 /// were held by threads which the child does not have.
 pub(crate) struct Process {
     pid: u32,
+    pub machine: Option<Machine>,
     pub network: Arc<Network>,
     pub cache: Cache,
     pub write_predictor: WritePredictor,
@@ -99,6 +102,7 @@ impl Process {
             .map_err(|error| Error::Unavailable(format!("the system gave no random numbers: {error}")))?;
         Ok(Self {
             pid: process_id(),
+            machine: read_to_string(Machine::BOOT_ID).ok().and_then(|id| Machine::from_boot_id(&id)),
             network: Network::new(settings.servers()?, Credentials::new(settings)?, settings.timeout),
             cache: Cache::new(settings.cache_bytes),
             write_predictor: WritePredictor::default(),

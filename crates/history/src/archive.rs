@@ -79,6 +79,8 @@ pub struct Options {
     pub may_prove: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether every server can read the layers that came with protocol version 5.
     pub may_reshape: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Whether every server keeps the times that writers' clocks have disputed, which came with protocol version 7.
+    pub may_dispute: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Where each database lives. The pack store must have been given the same.
     pub locator: Locator,
     /// Whether a commit group's cell was added after this server started, so that it can't find the packs there.
@@ -107,6 +109,7 @@ impl Default for Options {
             clock: Arc::new(SystemClock),
             may_prove: Arc::new(|| true),
             may_reshape: Arc::new(|| true),
+            may_dispute: Arc::new(|| true),
             locator: Locator::default(),
             is_out_of_reach: Arc::new(|_| false),
             last_restart: Arc::new(|_| Box::pin(async { None })),
@@ -205,6 +208,7 @@ pub struct Archive {
     pub(crate) images: Ration,
     pub(crate) closings: Ration,
     trusted_clock: TrustedClock,
+    pub(crate) witnesses: crate::witness::Shared,
     cells: Vec<CellShare>,
     damage_met: AtomicU64,
 }
@@ -219,6 +223,7 @@ impl Archive {
             packs: Packs::new(packs, options.disk.clone(), block_bytes).into(),
             pages: PageCache::new(options.cache_bytes - block_bytes),
             trusted_clock: TrustedClock::new(options.clock.clone()),
+            witnesses: crate::witness::Shared::new(&*options.clock),
             options,
             images: Ration::default(),
             closings: Ration::default(),

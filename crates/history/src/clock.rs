@@ -23,6 +23,11 @@ pub trait Clock: Send + Sync + 'static {
     fn uptime(&self) -> Option<(u64, Duration)> {
         None
     }
+
+    /// What the oscillator has counted in that boot. Unlike the others, it is never slewed.
+    fn unadjusted(&self) -> Duration {
+        self.uptime().map_or_else(|| self.steady(), |(_, uptime)| uptime)
+    }
 }
 
 /// The operating system's clocks.
@@ -49,6 +54,10 @@ impl Clock for SystemClock {
             Some(xxh3_64(boot.as_bytes()))
         });
         Some(((*BOOT)?, clock_gettime(ClockId::Boottime).try_into().ok()?))
+    }
+
+    fn unadjusted(&self) -> Duration {
+        clock_gettime(ClockId::MonotonicRaw).try_into().unwrap_or_default()
     }
 }
 

@@ -12,6 +12,7 @@ use crate::handover::HandoverNote;
 use crate::leaps::Leaps;
 use crate::misdating::Misdated;
 use crate::steps::Steps;
+use crate::witness::Disputes;
 use crate::{Error, History, LapseRecord, Origin};
 
 /// A database's settings, by name. The history keeps them, and does not look into them.
@@ -57,6 +58,11 @@ pub(crate) struct Extras {
     pub leaps: Option<Leaps>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub steps: Option<Steps>,
+    #[serde(skip_serializing_if = "Disputes::is_unused")]
+    pub disputes: Disputes,
+    /// No later commit was made before this time, as another machine's clock has confirmed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reached: Option<Timestamp>,
     #[serde(skip_serializing_if = "OtherCells::is_empty")]
     pub cells: OtherCells,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -210,6 +216,7 @@ impl Extras {
             damaged,
             backdated,
             misdated,
+            disputes: self.disputes.clone(),
             cells: self.cells.clone(),
             ..Self::default()
         }

@@ -69,6 +69,7 @@ mod sweep;
 mod time;
 mod verify;
 mod versions;
+pub mod witness;
 
 pub use archive::{Archive, EveryStore, Options, Placement, Pressure, Reservation};
 pub use checkpoint::{

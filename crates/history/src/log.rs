@@ -13,6 +13,7 @@ use crate::layer::Layer;
 use crate::layer_refs::LayerRefs;
 use crate::manifest::Manifest;
 use crate::revision::Built;
+use crate::witness::Writers;
 use crate::{Change, Commit, Error, History, MOST_LISTED_FREE, Record, Staged, Versions};
 
 /// How many log writes are read back at a time: few at first, and then as many as make about this many bytes.
@@ -135,9 +136,15 @@ impl History {
         let backdated = self.unsaved_backdating().unwrap_or_default();
         let link =
             Link { term: self.term, follows: (previous == self.inherited).then_some(self.inherited_commit) };
-        let value = match self.steps_to_log(first.commit.version) {
-            Some(steps) => keys::encode_followed(&logged, authors.as_ref(), &(backdated, link, steps)),
-            None => keys::encode_followed(&logged, authors.as_ref(), &(backdated, link)),
+        let disputes = Writers(self).to_log(first.commit.version);
+        let value = match (self.steps_to_log(first.commit.version, disputes.is_some()), disputes) {
+            (Some(steps), Some(disputes)) => {
+                keys::encode_followed(&logged, authors.as_ref(), &(backdated, link, steps, disputes))
+            }
+            (Some(steps), None) => {
+                keys::encode_followed(&logged, authors.as_ref(), &(backdated, link, steps))
+            }
+            (None, _) => keys::encode_followed(&logged, authors.as_ref(), &(backdated, link)),
         };
         Write {
             guards: vec![Guard { key: self.keys.head.clone(), value: Some(head(previous)) }],
@@ -224,8 +231,11 @@ pub(crate) async fn replay(
                 let mut state = versions.state.write();
                 state.backdated = Some(backdated.and(state.backdated));
             }
+            let damaged = |_| Error::Damaged("the log's note of the date is unreadable".into());
+            if let Ok((.., disputes)) = keys::decode::<(Backdated, Link, String, String)>(rest) {
+                versions.state.write().disputes = Some(serde_json::from_str(&disputes).map_err(damaged)?);
+            }
             if let Ok((_, _, steps)) = keys::decode::<(Backdated, Link, String)>(rest) {
-                let damaged = |_| Error::Damaged("the log's note of the date is unreadable".into());
                 versions.state.write().steps = Some(serde_json::from_str(&steps).map_err(damaged)?);
             }
             let mut authors = authors.into_iter().flatten();

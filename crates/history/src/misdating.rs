@@ -1,12 +1,14 @@
 //! Times that cannot be opened, because the commits made around them have wrong dates.
 //!
-//! The last commit that is dated before such a time may not be the last that was made before it. [`crate::steps`] finds them.
+//! The last commit that is dated before such a time may not be the last that was made before it. [`crate::steps`] finds them by
+//! the server's own readings, and [`crate::witness`] by the writers' clocks.
 
 use pagefold_format::{Timestamp, words};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{SKEW, after};
 use crate::time::SMALL_STEP;
+use crate::witness::Writers;
 use crate::{Error, History};
 
 /// Says that between these two times, the commits' dates may not be those at which they were made.
@@ -27,11 +29,11 @@ impl Misdated {
         one.into_iter().chain(other).reduce(Self::join)
     }
 
-    fn join(self, other: Self) -> Self {
+    pub fn join(self, other: Self) -> Self {
         Self { after: self.after.min(other.after), until: self.until.max(other.until) }
     }
 
-    fn has(self, time: Timestamp) -> bool {
+    pub fn has(self, time: Timestamp) -> bool {
         self.after < time && time < self.until
     }
 
@@ -105,7 +107,7 @@ impl History {
                 self.note_dragged(last_sound.time, head);
             }
         }
-        if self.has_unsaved_doubts() {
+        if self.has_unsaved_doubts() || Writers(self).are_unsaved() {
             self.publish(|_| ()).await?;
         }
         Ok(())
@@ -127,7 +129,7 @@ impl History {
         }
         let shifted = steps.shifts().filter(|it| it.bars(time, dated)).map(|it| it.times);
         let Some(misdated) = self.doubts().into_iter().chain(shifted).find(|it| it.has(time)) else {
-            return Ok(());
+            return Writers(self).unless_disputed(time);
         };
         let [time, after, until] = [time, misdated.after, misdated.until].map(words::time);
         Err(Error::OutOfRange(format!(

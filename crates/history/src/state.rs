@@ -11,6 +11,7 @@ use crate::memtable::Memtable;
 use crate::record::{CommitMetadata, Runs, flip};
 use crate::revision::{Built, Revision};
 use crate::steps::Steps;
+use crate::witness::Disputes;
 use crate::{Archive, Change, Commit, Record, Staged, Stored};
 
 /// The memory that a page's place in the memtable's index takes.
@@ -53,6 +54,7 @@ pub(crate) struct State {
     /// What the log said of its commits' dates when it was read back.
     pub backdated: Option<Backdated>,
     pub steps: Option<Steps>,
+    pub disputes: Option<Disputes>,
 }
 
 impl State {
@@ -71,6 +73,7 @@ impl State {
             unfolded: 0,
             backdated: None,
             steps: None,
+            disputes: None,
         }
     }
 

@@ -12,6 +12,7 @@ use crate::manifest::Manifest;
 use crate::misdating::Misdated;
 use crate::state::State;
 use crate::steps::Steps;
+use crate::witness::{Ledger, Writers};
 use crate::{Archive, Commit, Error, History};
 
 /// The shortest window. A reader needs a moment between learning the head and pinning it.
@@ -105,6 +106,7 @@ pub(crate) struct Timeline {
     /// The time of the last version that was given one.
     newest: Timestamp,
     steps: Steps,
+    pub ledger: Ledger,
     /// What the manifest believed at the takeover.
     inherited_belief: Timestamp,
     /// The revision of the steps at the last commit, and the first version that had it.
@@ -151,6 +153,7 @@ impl Timeline {
             newest: head.time,
             logged_steps: (steps.as_ref().map_or(0, |it| it.revision), Version(0)),
             steps: steps.unwrap_or_default(),
+            ledger: Ledger::new(state, archive),
             inherited_belief: manifest.believed.time,
             dragged_until: Timestamp(0),
             disputed_until: Timestamp(0),
@@ -224,10 +227,11 @@ impl History {
     }
 
     /// What a write to the log that begins with this version has to say of the date, so that a crash loses no doubt.
-    pub(crate) fn steps_to_log(&self, first: Version) -> Option<String> {
+    /// It can't be left out if it `is_followed` by more.
+    pub(crate) fn steps_to_log(&self, first: Version, is_followed: bool) -> Option<String> {
         let timeline = self.timeline.lock();
         let encode = || serde_json::to_string(&timeline.steps).expect("our own types can be encoded");
-        (first <= timeline.logged_steps.1).then(encode)
+        (is_followed || first <= timeline.logged_steps.1).then(encode)
     }
 
     pub(crate) fn note_dragged(&self, made_after: Timestamp, time: Timestamp) {
@@ -275,6 +279,7 @@ impl History {
 
     /// Writes into a manifest what this owner has seen of the date.
     pub(crate) fn save_steps(&self, manifest: &mut Manifest) {
+        Writers(self).save(manifest);
         // A mirror's own clock dates nothing.
         if self.mirrored_through().is_some() {
             let (head, mut timeline) = (self.head().time, self.timeline.lock());

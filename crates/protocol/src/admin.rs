@@ -183,6 +183,8 @@ pub enum Manage {
     Usage,
     /// Takes a step of following or promoting.
     Region(crate::region::Step),
+    /// Says that its servers' dates were right from one time to another, whatever its writers' clocks have shown.
+    TrustDates(Timestamp, Timestamp),
 }
 
 impl Manage {
@@ -190,7 +192,7 @@ impl Manage {
     pub fn needs_count(&self) -> bool {
         use Manage::*;
         match self {
-            Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) => true,
+            Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) | TrustDates(..) => true,
             // A follower has the source to go by, however late a step comes.
             Region(_) => false,
             // The server does these unasked too.

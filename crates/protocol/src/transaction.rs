@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::conditions::{Bases, Conditions};
 use crate::protection::{PagesWanted, Protection, SequenceUse};
 use crate::rows::{Acquire, GrantedLocks, Needs, PredicateLock, Rows, ValidationMode};
-use crate::stopwatch::Reading;
+use crate::stopwatch::{Dated, Reading};
 use crate::{At, Handle};
 
 /// The most bytes of pages in one message. A commit of more is staged.
@@ -180,6 +180,8 @@ pub enum Request {
     StageFrom(Batch, Bases),
     /// As [`Request::CommitFrom`], but it gets [`Answer::Expired`] unless it is ordered before the owner's stopwatch shows this.
     CommitBy(Commit, Box<Conditions>, Reading),
+    /// As [`Request::CommitBy`], with the writer's own date.
+    CommitDated(Commit, Box<Conditions>, Reading, Dated),
 }
 
 impl Request {
@@ -209,7 +211,7 @@ impl Request {
         use Request::*;
         match self {
             Commit(_) | CommitRows(..) | CommitLocked(..) | CommitSequences(..) | CommitDiscarding(..)
-            | CommitFrom(..) | CommitBy(..) => true,
+            | CommitFrom(..) | CommitBy(..) | CommitDated(..) => true,
             Begin { .. }
             | Fetch { .. }
             | Prefetch { .. }

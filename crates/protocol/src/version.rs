@@ -7,6 +7,7 @@ use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 
+use crate::admin::Manage;
 use crate::{Answer, Refusal, Request, Setting, transaction};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
@@ -42,6 +43,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
     /// The oldest version whose servers understand this. An older one would close the connection.
     pub fn since(&self) -> ProtocolVersion {
         match self {
+            Self::Manage(_, Manage::TrustDates(..)) => ProtocolVersion::V7,
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
             Self::Counted(_, change) => change.uncounted::<T>().since(),
             _ => ProtocolVersion::OLDEST,
@@ -58,13 +60,25 @@ impl<T: Borrow<transaction::Request>> Request<T> {
 
     /// What to send in its place to a server that lacks it, if there is another way.
     pub fn in_older_words(&self) -> Option<Request> {
-        None
+        let undated = |step: &T| match step.borrow() {
+            transaction::Request::CommitDated(commit, conditions, limit, _) => {
+                Some(transaction::Request::CommitBy(commit.clone(), conditions.clone(), *limit))
+            }
+            _ => None,
+        };
+        match self {
+            Self::Transaction(id, handle, step) => Some(Request::Transaction(*id, *handle, undated(step)?)),
+            Self::Noted(id, handle, note, step) => {
+                Some(Request::Noted(*id, *handle, note.clone(), undated(step)?))
+            }
+            _ => None,
+        }
     }
 }
 
 impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
-        ProtocolVersion::OLDEST
+        if matches!(self, Self::CommitDated(..)) { ProtocolVersion::V7 } else { ProtocolVersion::OLDEST }
     }
 }
 

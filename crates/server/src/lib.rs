@@ -69,6 +69,7 @@ mod upgrade;
 mod uploads;
 mod visitors;
 mod whereabouts;
+mod witnesses;
 mod work_time;
 
 pub use authorization::Security;

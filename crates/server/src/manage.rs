@@ -7,6 +7,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryFutureExt, stream};
 use pagefold_access::{Access, Grant, Scope};
 use pagefold_format::{Version, words};
+use pagefold_history::witness::Writers;
 use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
 use pagefold_protocol::admin::{NodeStatus, Status};
@@ -294,6 +295,12 @@ impl Node {
             Manage::Retain(window) => {
                 history.set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
             }
+            Manage::TrustDates(from, to) => {
+                self.require_upgrade(pagefold_protocol::ProtocolVersion::V7, "trust-dates").await?;
+                let was_disputed = Writers(history).overrule(from, to).await.map_err(refusal::of)?;
+                let outcome = if was_disputed { "is no longer disputed" } else { "was not disputed" };
+                admin::Answer::Described(format!("{outcome} between those times")).into()
+            }
             Manage::Validation => admin::Answer::Validation(owner.validation()).into(),
             Manage::Settings => admin::Answer::Settings(owner.settings()).into(),
             Manage::Set(setting) => {
@@ -465,6 +472,9 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         Manage::Retain(window) => {
             let [old, new] = [history.retention(), *window].map(words::duration);
             ("retention", format!("from {old} to {new}"))
+        }
+        Manage::TrustDates(from, to) => {
+            ("trust-dates", format!("from {} to {}", words::time(*from), words::time(*to)))
         }
         Manage::Set(setting) => ("set", setting.to_string()),
         Manage::Move(server) => ("move", format!("to {server}")),

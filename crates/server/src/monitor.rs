@@ -194,6 +194,17 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
         "Requests and rounds of background work that failed because stored data is damaged",
         ConstCounter::new(refusal::damage_met() + node.archive.damage_met()),
     );
+    let [disagreeing, disputed] = crate::witnesses::DISAGREEMENTS.clone();
+    registry.register(
+        "clock_disagreements",
+        "Commits whose writer's clock disagreed with this server's",
+        disagreeing,
+    );
+    registry.register(
+        "clock_disputes",
+        "Those for which times are refused, as no other machine bore it out",
+        disputed,
+    );
     registry.register("failed_takeovers", "Takeovers that failed", FAILED_TAKEOVERS.clone());
     registry.register("promotions", "Takeovers as a standby", ConstCounter::new(node.standbys.promotions()));
     registry.register(

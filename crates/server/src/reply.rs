@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use pagefold_access::Grant;
 use pagefold_format::{Author, Version};
 use pagefold_history::Reservation;
+use pagefold_history::witness::WriterDate;
 use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, transaction};
 
@@ -63,6 +64,8 @@ pub struct Reply {
     pub reservation: Option<Reservation>,
     /// When it is too late to order that commit.
     pub expiry: Expiry,
+    /// What its writer's clock showed.
+    pub writer_date: Option<WriterDate>,
     /// A commit is acknowledged only if this allows it.
     pub last_check: Option<LastCheck>,
     pub timer: StageTimer,
@@ -86,6 +89,7 @@ impl Reply {
             process: None,
             reservation: None,
             expiry: Expiry::NEVER,
+            writer_date: None,
             last_check: None,
             timer: StageTimer::start(),
             traffic: None,

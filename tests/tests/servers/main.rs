@@ -27,6 +27,7 @@ mod starting;
 mod supervision;
 mod tunnel;
 mod waiting;
+mod witnesses;
 
 use std::thread;
 use std::time::{Duration, Instant};

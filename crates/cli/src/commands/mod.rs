@@ -42,6 +42,7 @@ mod sql;
 mod status;
 mod token;
 mod top;
+mod trust_dates;
 mod undrop;
 mod usage;
 mod verify;
@@ -72,6 +73,7 @@ pub enum Command {
     Fork(fork::Args),
     Restore(restore::Args),
     Retention(retention::Args),
+    TrustDates(trust_dates::Args),
     Set(set::Args),
     Move(r#move::Args),
     Gc(gc::Args),
@@ -122,6 +124,7 @@ impl Command {
             Self::Verify(args) => verify::run(args),
             Self::Fork(args) => fork::run(args),
             Self::Restore(args) => restore::run(args),
+            Self::TrustDates(args) => trust_dates::run(args),
             Self::Retention(args) => retention::run(args),
             Self::Set(args) => set::run(args),
             Self::Move(args) => r#move::run(args),

@@ -7,11 +7,13 @@
 //! can no longer change, whoever looks.
 
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use pagefold_format::{PageNo, PageSet};
+use pagefold_format::{PageNo, PageSet, Timestamp};
+use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::conditions::Conditions;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES};
+use pagefold_protocol::stopwatch::Dated;
 use pagefold_protocol::transaction::{
     AbortReason, Answer, Batch, Changes, Commit, Fetched, Request, Snapshot,
 };
@@ -316,6 +318,12 @@ impl TransactionContext<'_> {
         let mut deadline =
             network.deadline().with_work(network.timeout.saturating_mul(parts_cut_off(file, plan)));
         let request = match self.session.remote.stopwatch(&mut deadline) {
+            Ok(Some(reading)) if self.session.remote.version() >= ProtocolVersion::V7 => {
+                // After the stopwatch, so that a pause in between only makes the date less exact.
+                let date = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
+                let dated = Dated { date, not_before: reading.millis, machine: self.session.process.machine };
+                Request::CommitDated(commit, conditions.into(), reading.after(*life), dated)
+            }
             Ok(Some(reading)) => Request::CommitBy(commit, conditions.into(), reading.after(*life)),
             Ok(None) => Request::commit(commit, conditions),
             Err(error) => return Ok(Outcome::Failed(error)),

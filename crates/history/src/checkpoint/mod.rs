@@ -213,6 +213,9 @@ impl Checkpoint {
                 next => Some(NextWindow { length: next.unwrap_or(set).length, ..set }),
             };
             mine.extras.settings = theirs.extras.settings.clone();
+            if later.id == self.id && theirs.extras.disputes.revision > mine.extras.disputes.revision {
+                mine.extras.disputes = theirs.extras.disputes.clone();
+            }
         }
         if later.id != self.id {
             self.replace(later.ancestors().iter().copied().chain([self.id]));
@@ -268,7 +271,7 @@ mod tests {
         crate::keys::check_samples::<Encoded>(3, "checkpoint");
         crate::keys::check_samples::<Vec<Watermark>>(3, "watermarks");
         let encode = |extras: &Extras| serde_json::to_vec(extras).unwrap();
-        for version in [3, 4, 5] {
+        for version in [3, 4, 5, 7] {
             pagefold_samples::check(version, "extras", encode, |bytes| serde_json::from_slice(bytes));
         }
         crate::keys::check_samples::<Retired>(4, "retired");

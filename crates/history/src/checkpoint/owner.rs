@@ -51,6 +51,7 @@ impl Outline {
             Manifest { sequence, closed_time, believed, folded, layers, anchor, ..manifest.clone() };
         rest.extras.lent = Loans::default();
         rest.extras.mirror = None;
+        rest.extras.reached = None;
         Self {
             layers: manifest.layers.iter().filter(|it| it.inline.is_none()).map(|it| it.id).collect(),
             head: manifest.folded.version,

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::manifest::Manifest;
 use crate::misdating::Misdated;
 use crate::offload::offload;
+use crate::witness::Writers;
 use crate::{Change, Commit, Error, History, Settings, keys};
 
 /// Far more than any is asked to have, before it is compressed.
@@ -29,6 +30,9 @@ pub(super) struct Batch {
     /// 5645dc8 ignores them.
     #[serde(skip)]
     pub lent: Vec<Timestamp>,
+    /// All the times that the source's writers dispute, up to its head. They follow the loans, and version 6 has none.
+    #[serde(skip)]
+    pub disputed: Option<Vec<Misdated>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,7 +72,7 @@ pub(super) struct Policy {
 impl Batch {
     pub async fn encode(self) -> Result<Bytes, Error> {
         offload(move || {
-            let raw = keys::encode_followed(&self, None::<&()>, &self.lent);
+            let raw = keys::encode_followed(&self, None::<&()>, &(&self.lent, &self.disputed));
             let packed =
                 zstd::bulk::compress(&raw, 1).map_err(|error| Error::Unavailable(error.to_string()))?;
             Ok([&(raw.len() as u32).to_le_bytes()[..], &packed].concat().into())
@@ -82,7 +86,9 @@ impl Batch {
             let length = MOST_BYTES.min(u32::from_le_bytes(*length) as usize);
             let raw = zstd::bulk::decompress(packed, length).ok()?;
             let (batch, _, rest) = keys::take_extended::<Self, ()>(&raw).ok()?;
-            Some(Self { lent: keys::decode(rest).unwrap_or_default(), ..batch })
+            let (lent, disputed) =
+                keys::decode(rest).unwrap_or_else(|_| (keys::decode(rest).unwrap_or_default(), None));
+            Some(Self { lent, disputed, ..batch })
         };
         let why = "the source's commits are unreadable, or from a later release";
         offload(decode).await?.ok_or_else(|| Error::Invalid(why.into()))
@@ -125,7 +131,7 @@ impl Policy {
 impl History {
     /// A hash of what a mirror needs apart from commits.
     pub fn policy_hash(&self) -> u64 {
-        xxh3_64(&keys::encode(&self.policy(&self.manifest(), false)))
+        xxh3_64(&keys::encode(&(self.policy(&self.manifest(), false), Writers(self).disputed_times())))
     }
 
     /// A manifest's policy, with the doubts that it has yet to get.

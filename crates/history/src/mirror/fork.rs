@@ -37,6 +37,7 @@ impl History {
         }
         let change = |manifest: &mut Manifest| {
             Policy::of(&fork.manifest).put_in(manifest);
+            manifest.extras.disputes = fork.manifest.extras.disputes.clone();
             manifest.extras.origins = fork.manifest.extras.origins.clone();
             manifest.extras.mirror = Some(Mirror { through: time, last: None });
         };

@@ -38,6 +38,7 @@ impl History {
         let doubts = manifest.extras.misdated.iter();
         manifest.extras.misdated =
             doubts.filter_map(|it| Misdated::new(it.after, it.until.min(end))).collect();
+        manifest.extras.disputes.end_at(end);
         manifest.extras.mirror = Some(Mirror { through, last: Some((head.version, head.time)) });
         let mut ops = vec![
             Op::Put(self.keys.fence.clone(), keys::encode(&Fence::Owned(epoch))),

@@ -8,6 +8,7 @@ use pagefold_format::{Checksum, Page, PageNo, PageSet, pages_above};
 
 use super::batch::{Batch, Content, Entry, Part, Policy, kept};
 use super::send::ROUND_BYTES;
+use crate::witness::Writers;
 use crate::{Change, Commit, Error, History, MAX_INLINE_BYTES, Pressure, Record, Staging, keys};
 
 /// The new contents of a record's pages, in the order of its changes.
@@ -42,7 +43,14 @@ impl History {
         batch: Bytes,
         announce: Announce<'_>,
     ) -> Result<(), Error> {
-        let Batch { base, sequence, policy, content, through, lent } = Batch::decode(batch).await?;
+        let Batch { base, sequence, policy, content, through, lent, disputed } = Batch::decode(batch).await?;
+        // A late batch lacks the disputes of later commits. One that brings commits has theirs, however old its policy.
+        if let Some(times) = disputed.filter(|_| base == self.head()) {
+            let has_commits = !matches!(&content, Content::Commits(entries) if entries.is_empty());
+            if has_commits || sequence >= intake.sequence {
+                Writers(self).adopt(times).await?;
+            }
+        }
         if sequence >= intake.sequence {
             let own = Policy::of(&self.manifest());
             if let Some(policy) = Some(policy.over(&own)).filter(|new| *new != own) {

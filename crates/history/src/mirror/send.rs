@@ -8,6 +8,7 @@ use pagefold_format::{Delta, PageNo, PageSet, Timestamp, Version, pages_above, t
 
 use super::batch::{Batch, Content, Entry, Part, kept};
 use crate::revision::Revision;
+use crate::witness::Writers;
 use crate::{Change, Commit, Error, History, MAX_INLINE_BYTES, Summary};
 
 /// A commit that touches more than this goes in parts, however little it changes. Nor are more pages read at a time.
@@ -46,6 +47,7 @@ impl History {
         let (sequence, policy) = (manifest.sequence, self.policy(&manifest, through.is_some()));
         let lent = through.map(|_| manifest.extras.lent.for_mirror(base.time)).unwrap_or_default();
         drop(manifest);
+        let disputed = Some(Writers(self).disputed_times());
         let first = base.version.next();
         let last = head.min(Version(first.0 + (most_bytes / SMALL_CHANGE / 4) as u64));
         let listed = if first <= last { self.versions.commits(first..=last).await? } else { Vec::new() };
@@ -68,7 +70,8 @@ impl History {
             }
         };
         let has_more = reached.version < head;
-        let batch = Batch { base, sequence, policy, content, through: through.filter(|_| !has_more), lent };
+        let through = through.filter(|_| !has_more);
+        let batch = Batch { base, sequence, policy, content, through, lent, disputed };
         Ok(Some(Shipment { batch: batch.encode().await?, bytes, head, has_more }))
     }
 

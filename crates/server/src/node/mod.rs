@@ -115,7 +115,7 @@ impl Node {
         let own_clock = options.clock.clone();
         let logged_fork =
             Actions::new(groups.clone(), packs.clone(), move || own_clock.wall()).into_logged_fork();
-        let known = groups.clone();
+        let (known, upgrade) = (groups.clone(), groups.upgrade());
         let restarts = Arc::<Restarts>::default();
         let (watched, restarted) = (restarts.clone(), groups.clone());
         let last_restart = move |id| {
@@ -128,6 +128,7 @@ impl Node {
             is_out_of_reach: Arc::new(move |group| {
                 known.numbered(group).is_none() && known.numbers().contains(&group)
             }),
+            may_dispute: Arc::new(move || upgrade.is_complete(ProtocolVersion::V7)),
             logged_fork,
             ..options
         };
@@ -297,6 +298,7 @@ impl Node {
             ("caches", self.keep_cache_noted().boxed()),
             ("disk_cache", archive.keep_disk_tidy().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),
+            ("witnesses", crate::witnesses::keep_confirming(&self.address, &self.members, archive).boxed()),
         ];
         // A log at the debug level says which chore each line comes from.
         join_all(chores.map(|(name, chore)| chore.instrument(debug_span!("chore", name)))).await;

@@ -134,6 +134,7 @@ impl State {
             None => changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free))),
         }
         let commit = Commit { version, time: history.stamp(version), id, shape, checksum };
+        crate::witnesses::hear(history, &commit, &waiter.reply);
         let author = waiter.reply.author.clone();
         let receipt = Receipt {
             id,

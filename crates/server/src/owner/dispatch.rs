@@ -124,8 +124,8 @@ impl Owner {
                     owner.stage(caller, limits, batch, bases, is_new, charge).await
                 })
             }
-            CommitStep::Save { commit, conditions, expiry } => {
-                reply.expiry = expiry;
+            CommitStep::Save { commit, conditions, expiry, writer_date } => {
+                (reply.expiry, reply.writer_date) = (expiry, writer_date);
                 reply.timer.set_out(Path::Commit);
                 self.commit(caller, limits, commit, conditions, reply)
             }

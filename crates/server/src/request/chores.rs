@@ -59,6 +59,7 @@ impl Profile {
             Drop | Discard | Hold(Some(_)) | Retain(_) | Collect(_) | Set(_) | Move(_) | Unassign => {
                 ADMINISTER
             }
+            TrustDates(..) => ADMINISTER,
             // A loan has the whole history, and so needs a token for all databases too.
             Lend | RenewLoan { .. } => ADMINISTER,
             Region(region::Step::Read { most_bytes, .. }) => {

@@ -3,6 +3,7 @@
 use pagefold_access::Access;
 use pagefold_format::row::Chain;
 use pagefold_format::{CommitId, Epoch, PageNo, PageSet, Version};
+use pagefold_history::witness::WriterDate;
 use pagefold_protocol::conditions::{Bases, Conditions};
 use pagefold_protocol::fallbacks::StatementCounts;
 use pagefold_protocol::protection::{PagesWanted, Protection};
@@ -22,6 +23,7 @@ use crate::overload::{Size, Work};
 use crate::owner::Owner;
 
 /// One step of a transaction.
+#[expect(clippy::large_enum_variant, reason = "a box would cost each commit an allocation")]
 pub enum Step {
     Read(Read),
     Turn(Turn),
@@ -59,7 +61,7 @@ pub enum CommitStep {
     SetAside(PagesWanted),
     Changed(Version, Version),
     Stage { batch: Batch, bases: Bases, is_new: bool },
-    Save { commit: Commit, conditions: Conditions, expiry: Expiry },
+    Save { commit: Commit, conditions: Conditions, expiry: Expiry, writer_date: Option<WriterDate> },
     Resolve { id: CommitId, snapshot: Version, epoch: Epoch },
 }
 
@@ -213,8 +215,15 @@ impl Step {
             Request::StageFrom(batch, bases) => Self::stage(batch, bases, false),
             Request::CommitFrom(commit, conditions) => Self::save(commit, *conditions, prices),
             Request::CommitBy(commit, conditions, limit) => {
-                Self::save_by(commit, *conditions, Expiry::at(limit), prices)
+                Self::save_by(commit, *conditions, Expiry::at(limit), None, prices)
             }
+            Request::CommitDated(commit, conditions, limit, dated) => Self::save_by(
+                commit,
+                *conditions,
+                Expiry::at(limit),
+                crate::witnesses::received(dated),
+                prices,
+            ),
             Request::StageNew(batch) => Self::stage(batch, Bases::default(), true),
             Request::Commit(commit) => Self::save(commit, Conditions::default(), prices),
             Request::CommitRows(commit, rows) => {
@@ -270,10 +279,16 @@ impl Step {
     }
 
     fn save(commit: Commit, conditions: Conditions, prices: Prices) -> (Self, Profile) {
-        Self::save_by(commit, conditions, Expiry::NEVER, prices)
+        Self::save_by(commit, conditions, Expiry::NEVER, None, prices)
     }
 
-    fn save_by(commit: Commit, conditions: Conditions, expiry: Expiry, prices: Prices) -> (Self, Profile) {
+    fn save_by(
+        commit: Commit,
+        conditions: Conditions,
+        expiry: Expiry,
+        writer_date: Option<WriterDate>,
+        prices: Prices,
+    ) -> (Self, Profile) {
         let Conditions { rows, sequences, discarded, is_exclusive, bases } = &conditions;
         let profile = Profile {
             // The application of one that insists on the exclusive lock hears if it fails.
@@ -286,7 +301,7 @@ impl Step {
                 + sequences.as_deref().map_or(0, |it| size_of_set(&it.pages) + it.row_bytes()),
             ..TURN.at(commit.footprint.snapshot)
         };
-        (Self::Commit(CommitStep::Save { commit, conditions, expiry }), profile)
+        (Self::Commit(CommitStep::Save { commit, conditions, expiry, writer_date }), profile)
     }
 
     /// That of the commit which it makes, if it makes one.

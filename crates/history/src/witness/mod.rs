@@ -1,0 +1,196 @@
+//! Two clocks date each commit: its owner's gives the time, and its writer's is a witness.
+//!
+//! [`disputes`] decides which times can't be trusted when the two disagree, and [`confirmations`] which other machines have borne
+//! the owner out. This module reads the clocks for them, and keeps what they decide. journal/two-clocks.md has the reasons.
+
+mod confirmations;
+mod disputes;
+#[cfg(test)]
+mod sweep;
+
+use std::time::Instant;
+
+use pagefold_format::{DatabaseId, Timestamp, Version, words};
+use parking_lot::Mutex;
+
+pub use self::confirmations::{AGREEMENT, MOST_OF_A_KIND as MOST_CONFIRMING};
+use self::confirmations::{Confirmations, Look, Source};
+pub use self::disputes::Disagreement;
+pub(crate) use self::disputes::Disputes;
+use self::disputes::{Judge, Testimony};
+use crate::clock::{after, micros};
+use crate::manifest::Manifest;
+use crate::misdating::Misdated;
+use crate::state::State;
+use crate::{Archive, Error, History};
+
+/// What a writer's clock showed as it sent a commit.
+#[derive(Clone, Copy, Debug)]
+pub struct WriterDate {
+    /// The date that it read.
+    pub date: Timestamp,
+    /// It read that no earlier than this.
+    pub not_before: Instant,
+    /// And no later than this.
+    pub not_after: Instant,
+    /// Its machine, if that is known to be another than this one.
+    pub machine: Option<u64>,
+}
+
+/// What a server's databases share: the machines that have borne its date out.
+pub(crate) struct Shared {
+    confirmations: Mutex<Confirmations>,
+    /// Without a name for the boot, the count is this process's alone.
+    boot: u64,
+}
+
+impl Shared {
+    pub fn new(clock: &dyn crate::Clock) -> Self {
+        let boot = clock.uptime().map_or_else(|| fastrand::u64(..), |(boot, _)| boot);
+        Self { confirmations: Mutex::default(), boot }
+    }
+}
+
+/// The other servers' word on this one's date.
+pub struct OtherServers<'a>(pub &'a Archive);
+
+impl OtherServers<'_> {
+    /// Takes note that a machine's clock has just been seen to be within [`AGREEMENT`] of the date.
+    pub fn confirm(&self, machine: u64) {
+        let now = look(self.0);
+        self.0.witnesses.confirmations.lock().add(Source::Server(machine), now);
+    }
+
+    /// Takes note that it has been seen not to be. Says whether it had confirmed the date.
+    pub fn retract(&self, machine: u64) -> bool {
+        self.0.witnesses.confirmations.lock().retract(Source::Server(machine))
+    }
+
+    /// The date less the oscillator's count, in microseconds. A confirmation holds only while that stays the same.
+    pub fn course(&self) -> i64 {
+        look(self.0).course()
+    }
+}
+
+fn look(archive: &Archive) -> Look {
+    let count = || micros(archive.options.clock.unadjusted());
+    loop {
+        let (before, date) = (count(), archive.trusted_clock().date());
+        // A pause between the two would pass for another course.
+        if count().saturating_sub(before) < micros(AGREEMENT) / 25 {
+            return Look { boot: archive.witnesses.boot, count: before, date };
+        }
+    }
+}
+
+/// What one owner has of its database's disputes.
+pub(crate) struct Ledger {
+    judge: Judge,
+    /// Their revision at the last commit, and the first version that had it.
+    logged: (u64, Version),
+}
+
+impl Ledger {
+    pub fn new(State { manifest, disputes, .. }: &State, archive: &Archive) -> Self {
+        let (saved, reached) = (&manifest.extras.disputes, manifest.extras.reached.unwrap_or_default());
+        let newest = disputes.as_ref().filter(|logged| logged.revision > saved.revision).unwrap_or(saved);
+        Self {
+            judge: Judge::new(newest.clone(), reached, look(archive)),
+            logged: (newest.revision, Version(0)),
+        }
+    }
+}
+
+/// The writers' word on the dates of one database's commits.
+pub struct Writers<'a>(pub &'a History);
+
+impl Writers<'_> {
+    /// Whose they are.
+    pub fn database(&self) -> DatabaseId {
+        self.0.id
+    }
+
+    /// Compares a writer's clock with the date, just after [`History::stamp`] has `dated` its commit.
+    pub fn hear(&self, version: Version, dated: Timestamp, writer: WriterDate) -> Option<Disagreement> {
+        let archive = &*self.0.archive;
+        let earliest = after(writer.date, writer.not_after.elapsed());
+        let now = look(archive);
+        let latest = after(writer.date, writer.not_before.elapsed()).max(earliest);
+        let testimony =
+            Testimony { source: writer.machine.map_or(Source::Local, Source::Writer), earliest, latest };
+        if !(archive.options.may_dispute)() {
+            let lead = testimony.compare(now, &mut archive.witnesses.confirmations.lock())?;
+            return Some(Disagreement { lead, is_disputed: false });
+        }
+        let is_agreed = || archive.trusted_clock().has_majority() && !archive.trusted_clock().is_suspected();
+        let Ledger { judge, logged } = &mut self.0.timeline.lock().ledger;
+        let outcome =
+            judge.hear((dated, now), testimony, &mut archive.witnesses.confirmations.lock(), is_agreed);
+        if logged.0 != judge.disputes().revision {
+            *logged = (judge.disputes().revision, version);
+        }
+        outcome
+    }
+
+    /// Takes an operator's word that the servers' dates were right from one time to another. Says whether any was disputed.
+    pub async fn overrule(&self, from: Timestamp, to: Timestamp) -> Result<bool, Error> {
+        if from >= to {
+            return Err(Error::Invalid("the first time must be before the last".into()));
+        }
+        let was_disputed = self.0.timeline.lock().ledger.judge.lift(from, to);
+        if self.are_unsaved() {
+            self.0.publish(|_| ()).await?;
+        }
+        Ok(was_disputed)
+    }
+
+    /// The disputes as they stand. A mirror's are its source's to decide.
+    fn disputes(&self) -> Disputes {
+        let is_mirror = self.0.manifest().extras.mirror.is_some_and(|it| it.last.is_none());
+        let judge = &mut self.0.timeline.lock().ledger.judge;
+        if !is_mirror {
+            judge.review(&self.0.archive.witnesses.confirmations.lock());
+        }
+        judge.disputes().clone()
+    }
+
+    pub(crate) fn disputed_times(&self) -> Vec<Misdated> {
+        self.disputes().times()
+    }
+
+    /// What a write to the log that begins with this version has to say of them, so that a crash loses none.
+    pub(crate) fn to_log(&self, first: Version) -> Option<String> {
+        let Ledger { judge, logged } = &self.0.timeline.lock().ledger;
+        (first <= logged.1)
+            .then(|| serde_json::to_string(judge.disputes()).expect("our own types can be encoded"))
+    }
+
+    pub(crate) fn are_unsaved(&self) -> bool {
+        self.disputes().revision != self.0.manifest().extras.disputes.revision
+    }
+
+    pub(crate) fn save(&self, manifest: &mut Manifest) {
+        manifest.extras.disputes = self.disputes();
+        manifest.extras.reached = Some(self.0.timeline.lock().ledger.judge.reached()).filter(|it| it.0 > 0);
+    }
+
+    /// In a mirror, takes the source's.
+    pub(crate) async fn adopt(&self, times: Vec<Misdated>) -> Result<(), Error> {
+        if (self.0.archive.options.may_dispute)() {
+            self.0.timeline.lock().ledger.judge.adopt(times);
+        }
+        if self.are_unsaved() { self.0.publish(|_| ()).await } else { Ok(()) }
+    }
+
+    /// Fails for a time that is disputed.
+    pub(crate) fn unless_disputed(&self, time: Timestamp) -> Result<(), Error> {
+        let covering = self.disputed_times().into_iter().filter(|it| it.has(time));
+        let Some(times) = covering.reduce(Misdated::join) else { return Ok(()) };
+        let [time, after, until] = [time, times.after, times.until].map(words::time);
+        Err(Error::OutOfRange(format!(
+            "what was newest at {time} is not known: a writer's or a server's clock was wrong, and no other machine \
+             tells which, from {after} to {until}; open a version, which `pagefold log` lists, or run \
+             `pagefold trust-dates` with those times if the server's clock was right"
+        )))
+    }
+}
