@@ -10,6 +10,8 @@ const { busy } = require("./errors");
  * @property {object} runner
  * @property {Level} home The runner's level as it was called, or the failed one that it has begun itself.
  * @property {Level[]} begun Those that it has yet to end.
+ * @property {boolean} [hasStarted] It has asked for a level.
+ * @property {Level} [lost] The one whose commit has just failed.
  * @property {boolean} [isOver]
  * @property {boolean} [readsToWrite] Its queries decide what it writes, so they must not see another's unsaved rows.
  * @property {Level} [undoes] It tells subscribers that this is about to be rolled back.
@@ -77,10 +79,11 @@ function goOnInside(promise, levels) {
 function homeOf({ calls, levels }, own) {
   const isLeft = (/** @type {Level} */ level) => level.isGivenUp && !calls.some((it) => it.undoes === level && !level.end);
   let home = own.levels.none;
-  for (const start of [own, ...levels, ...calls.flatMap((it) => it.begun)]) {
+  for (const start of [own, ...levels, ...calls.flatMap((it) => [it.home, ...it.begun])]) {
     let open = start.levels === own.levels ? start : home;
     for (let level = open; level.parent; level = level.parent) {
-      if (isLeft(level) ? start === own || !start.isGivenUp && !start.end : level.end === "undone" && !start.isGivenUp) throw busy(UNDONE);
+      const hasFailed = level.end === "undone" || isLeft(level);
+      if (hasFailed && (start === own || !(isLeft(level) || start.isGivenUp))) throw busy(UNDONE);
       if (level.end || isLeft(level)) open = level.parent;
     }
     if (open.depth > home.depth) home = open;

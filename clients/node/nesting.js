@@ -2,6 +2,7 @@
 // wait until its own level is the innermost. Nothing is then saved or undone with a transaction that it is no part of.
 
 const { busy } = require("./errors");
+const { turns } = require("./requests");
 
 const LONGEST_WAIT_MS = 10_000;
 const IN_THE_WAY =
@@ -101,8 +102,8 @@ class Levels {
   rollBackAll() {
     if (this.innermost === this.none) return this.#move();
     try {
-      // The extension refuses writes until it has heard a ROLLBACK.
-      if (this.db.open) this.db.exec(this.db.inTransaction ? "ROLLBACK" : "BEGIN; ROLLBACK");
+      // The extension refuses writes until it has heard a ROLLBACK. No request's is refused for being in another's transaction.
+      if (this.db.open) turns.exit(() => (this.db.inTransaction ? this.db : this.db.exec("BEGIN")).exec("ROLLBACK"));
     } finally {
       this.close(this.innermost.outermost, "undone");
     }
@@ -119,7 +120,7 @@ class Levels {
         else level.waiters.delete(waiter), waiter.reject(busy(IN_THE_WAY));
       };
       level.waiters.add(waiter);
-      if (this.#isTaken || level !== this.innermost) look();
+      look();
     } catch (error) {
       waiter.reject(error);
     }

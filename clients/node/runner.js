@@ -24,7 +24,6 @@ const runnerOfOneCaller = (Shared) =>
      */
     #whole;
     #isByHand = true;
-    #hasStarted = false;
     #broadcaster;
 
     /**
@@ -58,11 +57,12 @@ const runnerOfOneCaller = (Shared) =>
      * Runs a manager's method that may begin a level.
      * @template R
      * @param {() => Promise<R>} work
-     * @param {{ isOfSource: boolean, readsToWrite: boolean }} how One of the data source's has no level of its own to begin with.
+     * @param {{ isOfSource: boolean, isNew: boolean, readsToWrite: boolean }} how One of the data source's has no level of its own
+     * to begin with. A runner that is new for it serves no other.
      */
-    call(work, { isOfSource, readsToWrite }) {
+    call(work, { isOfSource, isNew, readsToWrite }) {
       const call = { runner: this, home: isOfSource ? this.#levels.none : this.#own(), begun: [], readsToWrite };
-      if (isOfSource && !this.#hasStarted) [this.#whole, this.#isByHand] = [call, false];
+      if (isNew) [this.#whole, this.#isByHand] = [call, false];
       return during(call, work);
     }
 
@@ -109,9 +109,11 @@ const runnerOfOneCaller = (Shared) =>
     }
 
     rollbackTransaction() {
-      // The transaction's start or commit may have failed, and the caller is to hear of that.
-      if (this.#hasStarted && this.#call().begun.length === 0) return Promise.resolve();
-      return this.#end((level, call) => this.#rollBack(level, call));
+      const call = this.#call();
+      if (call.lost) call.begun.push(call.lost), (call.lost = undefined);
+      // The transaction's start may have failed, and the caller is to hear of that.
+      if (call.hasStarted && call.begun.length === 0) return Promise.resolve();
+      return this.#end((level) => this.#rollBack(level, call));
     }
 
     #call() {
@@ -162,7 +164,7 @@ const runnerOfOneCaller = (Shared) =>
      */
     async #start(call, isolation) {
       if (isolation && !ISOLATION_LEVELS.includes(isolation)) throw new Error(`SQLite only supports ${ISOLATION_LEVELS.join(" and ")} isolation`);
-      this.#hasStarted = true;
+      Object.assign(call, { hasStarted: true, lost: undefined });
       const [levels, own] = [this.#levels, call.begun.at(-1) ?? call.home];
       const around = homeOf(currentScope(), own);
       await this.#tell("BeforeTransactionStart", around, own);
@@ -215,8 +217,6 @@ const runnerOfOneCaller = (Shared) =>
             levels.db.exec(sql);
           } catch (error) {
             levels.rollBackAll();
-            // Its caller may never roll back.
-            if (level.depth === 1) (level.isGivenUp = true), this.#forget(level, call);
             throw error;
           }
           this.#forget(level, call);
@@ -224,6 +224,8 @@ const runnerOfOneCaller = (Shared) =>
         });
         await this.#tell("AfterTransactionCommit", level, level.parent ?? level);
       } catch (error) {
+        // Its caller may never roll back.
+        if (level.end === "undone" && call.begun[0] === level) (level.isGivenUp = true), (call.lost = level), this.#forget(level, call);
         throw level.depth === 1 && level.end === "saved" ? afterCommit(error) : error;
       }
     }

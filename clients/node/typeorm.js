@@ -30,7 +30,8 @@ function followCalls(managers, Runner) {
       const [isOfSource, readsToWrite] = [!this.queryRunner, name !== "transaction"];
       // A nested transaction's manager has the runner that its events name.
       const runner = isOfSource && !readsToWrite ? given.enclosing() : given;
-      return runner.call(() => plain.apply(isOfSource ? runner.manager : this, args), { isOfSource, readsToWrite });
+      const how = { isOfSource, isNew: isOfSource && runner === given, readsToWrite };
+      return runner.call(() => plain.apply(isOfSource ? runner.manager : this, args), how);
     };
   }
 }

@@ -73,6 +73,22 @@ for (const [way, transact] of Object.entries(WAYS)) {
     assert.deepEqual([await job, lines(), column("SELECT * FROM sales")], [[false, false, true], [2], []]);
   });
 
+  test(`a subscriber may write through the data source in each step of ${way}`, async () => {
+    const source = await openTypeORM();
+    const events = ["afterTransactionStart", "beforeTransactionCommit", "afterTransactionCommit", "beforeTransactionRollback", "afterTransactionRollback"];
+    source.subscribers.push(Object.fromEntries(events.map((it) => [it, () => add(source, it)])));
+    await transact(source, async () => {});
+    await assert.rejects(transact(source, async () => assert.fail("declined")), /declined/);
+    assert.deepEqual(lines(), [...events.slice(0, 3), events[4]]);
+  });
+
+  test(`subscribers hear of the rollback after a failed commit of ${way}`, async () => {
+    const [source, heard] = [await openTypeORM(), []];
+    source.subscribers.push({ afterTransactionRollback: () => void heard.push(1) });
+    await assert.rejects(transact(source, (it) => isDone(it.query("INSERT OR ROLLBACK INTO stock VALUES (1, 0)"))), pagefold.isBusy);
+    assert.deepEqual(heard, [1]);
+  });
+
   test(`a row is saved exactly if it and all round it were confirmed, when the outermost is ${way}`, async () => {
     const source = await openTypeORM();
     let [seed, id, saved] = [1, 0, 0];
@@ -115,6 +131,14 @@ test("a runner writes by itself after its rollback, released or not", async () =
   assert.deepEqual([lines(), runner.isTransactionActive], [[1, 2], false]);
 });
 
+test("one that is never rolled back after a failed commit begins again", async () => {
+  const runner = (await openTypeORM()).createQueryRunner();
+  await runner.startTransaction(), await isDone(runner.query("INSERT OR ROLLBACK INTO stock VALUES (1, 0)"));
+  await assert.rejects(runner.commitTransaction(), pagefold.isBusy);
+  await runner.startTransaction(), await add(runner, 1), await runner.commitTransaction();
+  assert.deepEqual(lines(), [1]);
+});
+
 test("a transaction may step out of itself, as a migration does, and a program may send BEGIN by itself", async () => {
   const source = await openTypeORM();
   await source.transaction(async (it) => {
@@ -139,5 +163,5 @@ test("subscribers hear of each statement, by one runner, and a failed commit has
   source.subscribers.push({ beforeQuery: ({ query, queryRunner }) => void (heard.push(query.split(" ")[0]), runners.add(queryRunner)) });
   const orphan = async (it) => (runners.add(it.queryRunner), source.query("INSERT INTO child VALUES (7)"));
   await assert.rejects(source.transaction(() => source.transaction(orphan)), QueryFailedError);
-  assert.deepEqual([heard, runners.size, db.inTransaction], [["BEGIN", "SAVEPOINT", "INSERT", "RELEASE", "COMMIT"], 1, false]);
+  assert.deepEqual([heard, runners.size, db.inTransaction], [["BEGIN", "SAVEPOINT", "INSERT", "RELEASE", "COMMIT", "ROLLBACK"], 1, false]);
 });
