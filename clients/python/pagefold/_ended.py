@@ -58,6 +58,7 @@ class Connection(_attempt.Connection):
         return sql
 
     def before_commit(self) -> None:
+        _attempt.before_commit(self)
         self._is_exempt = True
         if error := self._ended_by:
             self.rollback()

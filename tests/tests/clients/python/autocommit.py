@@ -1,5 +1,6 @@
 """With either value of Python 3.12's `autocommit`, what is confirmed is saved, and what is rolled back is not."""
 
+import contextlib
 import itertools
 import sqlite3
 import unittest
@@ -69,6 +70,19 @@ class Autocommit(Case):
             self.assertRaisesRegex(sqlite3.ProgrammingError, "commit or roll back", pagefold.transaction, db, self.fail)
             end()
             self.assertEqual(column("SELECT * FROM log"), saved)
+
+    def test_a_loop_that_catches_an_interruption_saves_no_half(self):
+        db = pagefold.connect("shop", autocommit=False)
+        db.create_function("stop", 0, db.interrupt)
+        db.commit()
+        for sql in "INSERT INTO log VALUES (1)", "INSERT INTO log SELECT stop() FROM sqlite_schema", "INSERT INTO log VALUES (2)":
+            with contextlib.suppress(sqlite3.OperationalError):
+                db.execute(sql)
+        self.assertRaises(sqlite3.OperationalError, db.commit)
+        db.rollback()
+        with db:
+            db.execute("INSERT INTO log VALUES (3)")
+        self.assertEqual(column("SELECT * FROM log"), [3])
 
     def test_a_function_refuses_a_stock_dialect_that_would_not_commit(self):
         stock = sqlalchemy.create_engine("sqlite:///file:shop?vfs=pagefold&uri=true", connect_args={"autocommit": True})

@@ -342,6 +342,18 @@ class SecondConnection(Case):
                 self.take_one(run, lambda run=run, end=end: (run("INSERT INTO log VALUES (1)"), end()), repeatable=False)
         self.assertEqual((column("SELECT * FROM log"), column("SELECT n FROM stock")), ([1, 1, 1], [100]))
 
+    def test_nor_can_it_commit_that_by_itself(self):
+        own, second = pagefold.connect("shop"), pagefold.connect("shop", isolation_level=None)
+
+        def work():
+            [(n,)] = second.execute("SELECT n FROM stock").fetchall()
+            second.execute("INSERT INTO log VALUES (1)")
+            with own:
+                own.execute("UPDATE stock SET n = ?", [n - 1])
+
+        self.assertRaisesRegex(sqlite3.OperationalError, "lacks the lock", pagefold.transaction, own, work, repeatable=False)
+        self.assertEqual(column("SELECT n FROM stock"), [100])
+
     def test_a_function_is_refused_rows_of_an_older_snapshot(self):
         for run, end in self.second_connections():
             run("BEGIN")
