@@ -32,6 +32,8 @@ pub enum Recovery {
     /// Opens an empty transaction in place of one that SQLite has rolled back, as the application is about to be told
     /// no more than that one statement was busy.
     Reopen,
+    /// Replaces that with another, so that its snapshot does not grow old.
+    Renew,
 }
 
 impl Recovery {
@@ -55,6 +57,9 @@ pub struct Abort {
     emptied: Option<Error>,
     /// Whether no end of that empty transaction has been heard.
     is_emptied_open: bool,
+    /// Whether queries and changes of rows run in it. It can't commit all the same.
+    is_lenient: bool,
+    has_refused: bool,
     /// Why SQLite has rolled back a transaction inside the statement that is being stepped or reset.
     lost: Option<Error>,
     interrupted: Option<Interrupted>,
@@ -123,7 +128,27 @@ impl Abort {
     /// An empty transaction stands in for one that has failed. SQLite leaves one too: after any error but a busy one from the
     /// outermost `RELEASE`, it rolls back and yet stays out of autocommit mode.
     pub fn note_emptied(&mut self, reason: Error) {
-        (self.emptied, self.is_emptied_open) = (Some(reason), true);
+        (self.emptied, self.is_emptied_open, self.is_lenient) = (Some(reason), true, false);
+    }
+
+    /// Whether a statement has been refused for an earlier failure, since a transaction was last begun.
+    pub fn has_refused(&self) -> bool {
+        self.has_refused
+    }
+
+    /// The application is beginning one.
+    pub fn forget_refusal(&mut self) {
+        self.has_refused = false;
+    }
+
+    /// Lets queries and changes of rows run in the empty transaction, so that the application can come to its commit.
+    pub fn relent(&mut self) {
+        self.is_lenient = true;
+    }
+
+    /// Why the open transaction must not commit, if statements run in it all the same.
+    pub fn lenient_reason(&self) -> Option<&Error> {
+        self.emptied.as_ref().filter(|_| self.is_lenient && !self.is_emptied_read_only)
     }
 
     /// Whether any transaction that is open is such a one.
@@ -133,7 +158,12 @@ impl Abort {
 
     /// Statements have gone unheard. If one has ended that empty transaction, it may have been a `COMMIT` that succeeded.
     pub fn note_unheard_spell(&mut self, host: &impl HostView) {
-        if let Some(reason) = self.emptied.take_if(|_| self.is_emptied_open && host.autocommit()) {
+        if self.lenient_reason().is_some() && host.is_committing() {
+            return;
+        }
+        self.is_lenient &= host.running().all(waits_for_commit);
+        self.emptied.take_if(|_| !self.is_emptied_open);
+        if let Some(reason) = self.emptied.take_if(|_| host.autocommit()) {
             let message = format!("the last transaction had failed, and nothing of it was saved: {reason}");
             self.unreported.get_or_insert(Failure::new(codes::IOERR_LOCK, message));
         }
@@ -162,15 +192,21 @@ impl Abort {
     /// [`Recovery::Reopen`] has been done, and the empty transaction takes over the telling. But if a cursor has kept
     /// the snapshot, no statement would ask for one, so reads and writes must go on failing.
     pub fn note_reopened(&mut self, has_snapshot: bool) {
-        (self.emptied, self.is_emptied_open) = (self.lost.take(), true);
+        (self.emptied, self.is_emptied_open, self.is_lenient) = (self.lost.take(), true, false);
         self.unreported.take_if(|_| !has_snapshot);
     }
 
     /// Fails a statement that takes a snapshot in what may be that empty transaction, and so has SQLite end it.
     /// With the trace callback it has been ended before.
     pub fn end_emptied(&mut self, host: &impl HostView) -> Result<(), Failure> {
+        if self.lenient_reason().is_some() && !host.autocommit() {
+            return Ok(());
+        }
         match self.emptied.take().filter(|_| !host.autocommit()) {
-            Some(reason) => Err(Failure { code: codes::IOERR_LOCK, ..abandoned(&reason) }),
+            Some(reason) => {
+                self.has_refused = true;
+                Err(Failure { code: codes::IOERR_LOCK, ..abandoned(&reason) })
+            }
             None => Ok(()),
         }
     }
@@ -262,7 +298,9 @@ impl Abort {
         self.interrupted.take_if(|it| it.statement == starting.id() || starting.writes());
         self.interrupted.iter_mut().for_each(|it| it.is_latest = false);
         self.emptied.take_if(|_| host.autocommit());
-        let reason = self.reason.as_ref().filter(|_| self.wanted.reads).or(self.emptied.as_ref())?;
+        self.is_lenient &= self.emptied.is_some() && waits_for_commit(starting);
+        let emptied = self.emptied.as_ref().filter(|_| self.lenient_reason().is_none());
+        let reason = self.reason.as_ref().filter(|_| self.wanted.reads).or(emptied)?;
         self.is_committing = starting.commits();
         let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
         if host.autocommit()
@@ -274,6 +312,7 @@ impl Abort {
             return None;
         }
         let failure = abandoned(reason);
+        self.has_refused = true;
         let may_read = !is(&["begin", "savepoint"]) && !starting.commits();
         self.interrupted = may_read.then(|| Interrupted {
             statement: starting.id(),
@@ -315,6 +354,12 @@ impl Abort {
     pub fn will_hear_write_end(&self, host: &impl HostView, stepping: Option<usize>) -> bool {
         host.running().any(|it| it.writes() && (stepping == Some(it.id()) || self.is_second_run(it)))
     }
+}
+
+/// Whether a driver that begins transactions by itself would never save the statement's work without a `COMMIT`.
+fn waits_for_commit<'a>(statement: impl StatementView<'a>) -> bool {
+    statement.has_verb(&["insert", "update", "delete", "replace"])
+        || !statement.writes() && statement.has_verb(&["select", "with", "values", "pragma"])
 }
 
 /// Whether a read may be a module's as a write of an open transaction ends. SQLite rolls back if that fails.

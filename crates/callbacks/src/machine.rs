@@ -33,7 +33,7 @@ pub const FORKED: &str = "this transaction began before a fork, and only the par
 const OUTLIVED: &str =
     "a statement was left open as its transaction ended beside other writers, and must be reset";
 const OUTDATED_SCHEMA: &str = "a read failed as a statement was prepared; run the transaction again";
-const ROLLED_BACK: &str = "an earlier error has undone more than the savepoint";
+const ROLLED_BACK: &str = "an earlier error has undone the whole transaction; roll back";
 const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
@@ -54,9 +54,13 @@ pub struct Machine<H: HostView> {
     stepping: Option<usize>,
     /// A commit that began unheard, and whose end will be heard all the same.
     relayed_commit: Option<usize>,
+    /// A `BEGIN` or a commit that began unheard in an empty transaction. It must fail, and end that.
+    unheard_ending: Option<usize>,
     stalled: Stalled,
     /// Whether a transaction has met a failure since the application last began one.
     is_rollback_owed: bool,
+    /// The `BEGIN` of that one, if its driver may have sent that by itself.
+    own_begin: Option<usize>,
     /// Whether that one's driver would never commit again if its `ROLLBACK` failed.
     needs_late_rollback: bool,
     /// Whether such a driver has yet to end it.
@@ -121,8 +125,10 @@ impl<H: HostView> Default for Machine<H> {
             cookie: CookieSkew::default(),
             stepping: None,
             relayed_commit: None,
+            unheard_ending: None,
             stalled: Stalled::default(),
             is_rollback_owed: false,
+            own_begin: None,
             needs_late_rollback: false,
             is_thought_open: false,
             has_left_transaction: false,
@@ -150,10 +156,18 @@ impl<H: HostView> Machine<H> {
     }
 
     /// The trace callback has been away, so that statement may have ended unheard, and so may a transaction.
-    pub fn note_unheard_spell(&mut self, host: &H) {
-        (self.stepping, self.relayed_commit) = (None, None);
+    /// That can't be if the statement which is running `is_first` to go unheard.
+    pub fn note_unheard_spell(&mut self, host: &H, is_first: bool) {
+        (self.stepping, self.relayed_commit, self.unheard_ending) = (None, None, None);
         self.abort.note_unheard_spell(host);
-        self.nesting.forget();
+        let (is_open, has_failed) = (!host.autocommit(), self.has_failed());
+        self.nesting.note_unheard_spell(is_open, has_failed, is_first || self.is_writing());
+        let is_boundary = |it: &H::Statement<'_>| it.begins() || it.commits() || it.rolls_back();
+        if let Some(statement) = host.running().find(is_boundary) {
+            self.nesting.note_start(statement, is_open, has_failed);
+            let is_ending = self.has_stand_in(host) && !self.nesting.goes_on() && !statement.rolls_back();
+            self.unheard_ending = is_ending.then(|| statement.id());
+        }
     }
 
     /// It is back, and will be told of the end of each running statement.
@@ -237,6 +251,18 @@ impl<H: HostView> Machine<H> {
         self.has_left_transaction = false;
     }
 
+    /// A transaction is being opened, by this statement if that may be a driver's own `BEGIN`.
+    pub fn note_own_begin(&mut self, statement: Option<usize>) {
+        self.own_begin = statement;
+        self.abort.forget_refusal();
+    }
+
+    /// Whether the driver would send no `BEGIN` while a transaction is open, and a `COMMIT` after any change of rows. It
+    /// keeps the application's statements prepared, and not its own.
+    fn begins_by_itself(&self, host: &H) -> bool {
+        self.own_begin.is_some_and(|id| !host.prepared().any(|it| it.id() == id && it.begins()))
+    }
+
     /// Any other of its statements is starting.
     pub fn follow_driver(&mut self, host: &H, statement: H::Statement<'_>) {
         if !self.is_thought_open {
@@ -303,8 +329,8 @@ impl<H: HostView> Machine<H> {
         self.abort.reason().is_some() || self.abort.is_standing_in()
     }
 
-    /// One of the application's statements has ended, and may have taken the failed transaction with it. One that goes on by
-    /// savepoints is given an empty one. `was_stopped` if the statement was made to fail as it started.
+    /// One of the application's statements has ended, and may have taken the failed transaction with it. An empty one
+    /// then takes its place until the application ends it. `was_stopped` if the statement was made to fail as it started.
     pub fn keep_stand_in(
         &mut self,
         host: &H,
@@ -314,7 +340,15 @@ impl<H: HostView> Machine<H> {
         // A module may write as a savepoint is made.
         let failed_midway = self.has_told_failure && self.has_failed();
         let was_refused = || was_stopped || failed_midway || host.running().any(StatementView::writes);
+        self.nesting.look_for_loss(ended, !host.autocommit(), self.has_told_failure);
         self.nesting.note_end(ended, !host.autocommit(), self.has_failed(), was_refused);
+        if self.unheard_ending.take_if(|id| *id == ended.id()).is_some() && self.has_stand_in(host) {
+            return host.is_between_statements().then_some(Recovery::RollBack);
+        }
+        if self.abort.lenient_reason().is_some() && !host.autocommit() {
+            let is_idle = self.is_locked() && !self.is_writing() && host.running().next().is_none();
+            return is_idle.then_some(Recovery::Renew);
+        }
         let is_due = self.nesting.goes_on()
             && host.autocommit()
             && host.running().all(StatementView::is_waiting_query);
@@ -322,6 +356,34 @@ impl<H: HostView> Machine<H> {
             self.abort.note_reported_rollback(Error::Busy(ROLLED_BACK.into()));
             Recovery::Reopen
         })
+    }
+
+    /// Whether the statement that has just been found unheard must be interrupted.
+    pub fn has_unheard_ending(&self) -> bool {
+        self.unheard_ending.is_some()
+    }
+
+    /// Refuses a blob, a backup that `writes`, or a statement that `is_lost` to the trace callback, in the empty transaction.
+    /// None of them is heard to end, so that has to stay open.
+    pub fn check_unheard_use(
+        &self,
+        host: &H,
+        writes: bool,
+        is_lost: impl FnOnce() -> bool,
+    ) -> Result<(), Failure> {
+        let is_unheard = || match host.is_between_statements() {
+            true => writes,
+            false => host.only_running().is_some_and(StatementView::is_blob) || is_lost(),
+        };
+        match self.nesting.goes_on() && self.has_stand_in(host) && is_unheard() {
+            true => Err(Failure::new(codes::ABORT_ROLLBACK, ROLLED_BACK)),
+            false => Ok(()),
+        }
+    }
+
+    /// A statement has ended that [`Self::note_end`] has had an empty transaction opened for.
+    pub fn note_loss(&mut self, ended: H::Statement<'_>) {
+        self.nesting.look_for_loss(ended, false, true);
     }
 
     /// Something has been refused that is no use of a page, such as a pragma. If a write has asked for it, SQLite may
@@ -363,10 +425,23 @@ impl<H: HostView> Machine<H> {
     }
 
     /// [`Recovery::Reopen`] has been done.
-    pub fn note_reopened(&mut self) {
+    ///
+    /// A driver that begins by itself would stay in that for good, if its application gives up at each error and never rolls
+    /// back. So only one statement is refused. Later ones run, and their commit fails.
+    pub fn note_reopened(&mut self, host: &H) {
+        let has_refused = self.abort.has_refused();
         self.abort.note_reopened(self.is_locked());
+        if has_refused && self.nesting.goes_on() && self.begins_by_itself(host) {
+            self.abort.relent();
+        }
         // Its `BEGIN` was not the application's.
         self.is_rollback_owed = true;
+    }
+
+    /// [`Recovery::Renew`] has been done.
+    pub fn note_renewed(&mut self) {
+        self.abort.note_emptied(Error::Busy(ROLLED_BACK.into()));
+        self.abort.relent();
     }
 
     /// The client has found that SQLite must be shown no more of this transaction.
@@ -841,7 +916,8 @@ impl<H: HostView> Machine<H> {
         match self.write {
             // A rollback plays nothing back if another file's has deleted the super-journal, and then looks like a commit.
             Write::Buffered(Some(header)) if header.change_counter != self.counter => {
-                self.refusal.clone().map_or(Ok(Some(header)), Err)
+                let unheard = || Some(Failure::of(self.abort.lenient_reason()?, During::Write));
+                self.refusal.clone().or_else(unheard).map_or(Ok(Some(header)), Err)
             }
             // Only a failed rollback makes SQLite empty its cache, from which it would go on answering.
             _ if let Some(why) = self.doubt => Err(Failure::new(codes::IOERR_WRITE, why)),
@@ -870,6 +946,14 @@ impl<H: HostView> Machine<H> {
         if self.being_reset(host).next().is_some() || is_predicate_locked || self.commits_for_another(host) {
             let message =
                 format!("a statement that had seemed to succeed failed as it was reset: {}", failure.message);
+            self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
+        }
+    }
+
+    /// The driver may hide that from the application. After a busy error the transaction stays open, and tells of it.
+    pub fn note_hidden_commit(&mut self, host: &H, failure: &Failure) {
+        if host.is_committing() && failure.code != codes::BUSY {
+            let message = format!("the last transaction's COMMIT failed: {}", failure.message);
             self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
         }
     }

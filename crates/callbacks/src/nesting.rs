@@ -1,8 +1,8 @@
 //! The transaction that the application believes it is in. SQLite may have lost that, with all its savepoints.
 //!
-//! An application that goes on by savepoints takes any error for that of one. So it must be kept in an empty transaction
-//! until it ends its own, or its next `SAVEPOINT` would begin one that commits. Where that end can't be told for sure, it is
-//! taken to have come: the statement then fails, and the connection is free.
+//! An application may catch an error and go on. So it must be kept in an empty transaction until it ends its own, or its
+//! later writes would be saved without the earlier ones. Where that end can't be told for sure, it is taken to have come:
+//! the statement then fails, and the connection is free. journal/failed-stays-failed.md has the reasons.
 
 use crate::{StatementView, sql};
 
@@ -10,6 +10,8 @@ use crate::{StatementView, sql};
 pub struct Nesting {
     opening: Opening,
     goes_on: bool,
+    /// Whether SQLite had a transaction open when a statement last started or ended.
+    was_open: bool,
 }
 
 #[derive(Default)]
@@ -26,15 +28,27 @@ enum Opening {
 }
 
 impl Nesting {
-    /// Whether the application takes the failure of its transaction for that of a savepoint, which it has rolled back to
-    /// or could not make.
+    /// Whether the application has yet to end a transaction that has failed.
     pub fn goes_on(&self) -> bool {
         self.goes_on
     }
 
-    /// Statements have gone unheard, or one is starting that may open a transaction.
-    pub fn forget(&mut self) {
+    fn forget(&mut self) {
         *self = Self::default();
+    }
+
+    /// Statements have gone unheard. `is_same` if none of them can have ended the open transaction.
+    pub fn note_unheard_spell(&mut self, is_open: bool, has_failed: bool, is_same: bool) {
+        if !is_open {
+            self.forget();
+        } else if !(has_failed || is_same && self.has_opened()) {
+            (self.opening, self.goes_on) = (Opening::Other(Vec::new()), false);
+        }
+        self.was_open = is_open;
+    }
+
+    fn has_opened(&self) -> bool {
+        matches!(self.opening, Opening::Begin | Opening::Other(_))
     }
 
     /// A statement is about to start in a transaction that has not failed. No empty one `has_written`, in any file.
@@ -48,6 +62,7 @@ impl Nesting {
     pub fn note_start<'a>(&mut self, statement: impl StatementView<'a>, is_open: bool, has_failed: bool) {
         // A blob may have ended the empty transaction unheard, and a driver that sees so sends no `ROLLBACK`.
         self.goes_on &= is_open && !statement.begins();
+        self.was_open = is_open;
         if matches!(self.opening, Opening::Unknown) {
             self.opening = if is_open && !has_failed { Opening::Other(Vec::new()) } else { Opening::None };
         }
@@ -56,7 +71,7 @@ impl Nesting {
         } else if !is_open && statement.has_verb(&["savepoint"]) {
             self.forget();
         } else if (statement.commits() || statement.rolls_back()) && !self.outlasts(statement) {
-            *self = Self { opening: Opening::None, goes_on: false };
+            (self.opening, self.goes_on) = (Opening::None, false);
         }
     }
 
@@ -73,6 +88,12 @@ impl Nesting {
         found.is_some() || !releases
     }
 
+    /// One has ended, and `has_failed` if a failure of ours was among its causes. Comes before [`Self::note_end`].
+    pub fn look_for_loss<'a>(&mut self, statement: impl StatementView<'a>, is_open: bool, has_failed: bool) {
+        let was_open = std::mem::replace(&mut self.was_open, is_open);
+        self.goes_on |= was_open && !is_open && has_failed && self.has_opened() && !statement.begins();
+    }
+
     /// One has ended. `was_refused` if it may have failed and left the transaction open.
     pub fn note_end<'a>(
         &mut self,
@@ -84,7 +105,11 @@ impl Nesting {
         if matches!(self.opening, Opening::None) && !is_open {
             self.opening = Opening::Closed;
         }
-        if matches!(self.opening, Opening::None | Opening::Closed | Opening::Unknown) {
+        if matches!(self.opening, Opening::None) && !has_failed && statement.has_verb(&["release"]) {
+            // It was not the outermost after all. Its savepoint was made unheard.
+            self.opening = Opening::Other(Vec::new());
+        }
+        if !self.has_opened() {
             return;
         }
         if !statement.has_verb(&["savepoint"]) {

@@ -39,6 +39,9 @@ pub trait HostView {
     /// The statements that have been stepped, and have not ended or been reset.
     fn running(&self) -> impl Iterator<Item = Self::Statement<'_>>;
 
+    /// Every statement, running or not.
+    fn prepared(&self) -> impl Iterator<Item = Self::Statement<'_>>;
+
     /// Whether another of its databases is in a write transaction.
     fn has_other_writer(&self) -> bool;
 

@@ -218,6 +218,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     let recovery = recovery.or_else(|| is_applications.then(|| database.stop_if_lock_is_lost(statement))?);
     let recovery =
         recovery.or_else(|| is_applications.then(|| database.stop_if_lock_is_refused(statement))?);
+    let recovery = recovery.or_else(|| is_applications.then(|| database.stop_if_unheard(statement))?);
     drop(database);
     apply_pragmas(cell);
     let idle = IdleFile { database: cell, host };
@@ -235,6 +236,10 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         }
         Some(Recovery::RollBack) => host.execute(c"ROLLBACK"),
         Some(Recovery::Reopen) => _ = idle.reopen(),
+        Some(Recovery::Renew) => {
+            host.execute(c"ROLLBACK; BEGIN");
+            cell.try_lock().iter_mut().for_each(|database| database.machine.note_renewed());
+        }
         None if event == Event::End => {
             lower_exclusive_lock(cell, &host, statement);
             release_leftover(cell, &host, statement);

@@ -26,6 +26,8 @@ const LONGEST_EXPANSION: usize = 8 << 10;
 const LARGEST_STATEMENT: c_int = 256 << 10;
 /// The last release that is known to drop a half-loaded schema beside a cursor.
 const LAST_TO_DROP_SCHEMA_AT_ONCE: c_int = 3_051_999;
+/// The last release whose FTS5 may write as any statement's savepoint is released.
+const LAST_TO_FLUSH_AT_RESETS: c_int = 3_043_999;
 
 /// A file's connection. It is only used from inside the file's methods, where SQLite holds the
 /// connection's mutex, so no statement or schema can go away meanwhile.
@@ -96,18 +98,6 @@ impl Host {
         }
     }
 
-    /// Every statement of the connection, running or not.
-    pub fn prepared(&self) -> impl Iterator<Item = Statement<'_>> {
-        // SAFETY: the connection is open, and each statement comes from its own list.
-        let after =
-            |previous| Some(unsafe { self.api.next_stmt(self.db(), previous) }).filter(|raw| !raw.is_null());
-        iter::successors(after(null_mut()), move |&raw| after(raw)).map(|raw| Statement {
-            api: self.api,
-            raw,
-            _lifetime: PhantomData,
-        })
-    }
-
     /// Whether no statement or blob has been used on the connection since [`Statement::mark_connection`].
     pub fn has_mark(&self) -> bool {
         // SAFETY: the connection is open.
@@ -140,6 +130,31 @@ impl Host {
     pub fn has_tripwire(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
         unsafe { tripwire::is_armed(self.api, self.db()) }
+    }
+
+    /// Whether a step may have run, and ended, without doing so.
+    pub fn may_have_missed_steps(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        !unsafe { tripwire::is_set(self.api, self.db()) }
+    }
+
+    /// Sees to it that a reset is heard even if the trace callback is replaced before it. False if that can't be done.
+    pub fn insist_on_resets(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { tripwire::insist_on_resets(self.api, self.db()) }
+    }
+
+    /// Whether FTS5 writes out its changes as each statement ends, so that a failed reset rolls the transaction back.
+    pub fn flushes_at_resets(&self) -> bool {
+        // SAFETY: every version has this function.
+        unsafe { self.api.libversion_number() <= LAST_TO_FLUSH_AT_RESETS }
+    }
+
+    /// SQLite is being told of a failure. If it was checking its schema for a statement that does not fit that, the
+    /// statement fails in this way too.
+    pub fn fail_preparation(&self, code: c_int) {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { internals::replace_error(self.api, self.db(), code) }
     }
 
     /// Has a reset look too, for as long as a write that gives rows is open, other than one that is `ending`.
@@ -575,6 +590,17 @@ impl HostView for Host {
     fn running(&self) -> impl Iterator<Item = Statement<'_>> {
         // SAFETY: SQLite holds the connection's mutex, and the file outlives its host.
         unsafe { running::of(self.api, self.db(), file::last_started(self.file)) }
+    }
+
+    fn prepared(&self) -> impl Iterator<Item = Statement<'_>> {
+        // SAFETY: the connection is open, and each statement comes from its own list.
+        let after =
+            |previous| Some(unsafe { self.api.next_stmt(self.db(), previous) }).filter(|raw| !raw.is_null());
+        iter::successors(after(null_mut()), move |&raw| after(raw)).map(|raw| Statement {
+            api: self.api,
+            raw,
+            _lifetime: PhantomData,
+        })
     }
 
     fn has_other_writer(&self) -> bool {

@@ -14,19 +14,40 @@ pub enum Habit {
     HidesFailedCommit,
     /// TypeORM and PHP's PDO believe that they are in the transaction until a `ROLLBACK` has succeeded.
     NeedsLateRollback,
+    /// PDO's `beginTransaction` moreover throws until then, and Laravel sends no `ROLLBACK` after a failed `COMMIT`.
+    NeverBeginsAgain,
+    /// Python's `sqlite3` sends these before a change of rows, if no transaction is open. So may its application.
+    MayBeginByItself,
 }
 
 impl Habit {
     pub fn of(begin: &[u8]) -> Self {
         static IS_NODE: OnceLock<bool> = OnceLock::new();
         static IS_PHP: OnceLock<bool> = OnceLock::new();
+        static IS_PYTHON: OnceLock<bool> = OnceLock::new();
+        let is_php = || has_symbol(&IS_PHP, c"zend_execute");
         let is_node = || has_symbol(&IS_NODE, c"napi_create_function");
         match begin {
             b"BEGIN;" if is_node() => Self::HidesFailedCommit,
             b"BEGIN TRANSACTION" if is_node() => Self::NeedsLateRollback,
-            _ if has_symbol(&IS_PHP, c"zend_execute") => Self::NeedsLateRollback,
+            b"BEGIN" if is_php() => Self::NeverBeginsAgain,
+            _ if is_php() => Self::NeedsLateRollback,
+            b"BEGIN" | b"BEGIN " | b"BEGIN DEFERRED" | b"BEGIN IMMEDIATE" | b"BEGIN EXCLUSIVE"
+                if has_symbol(&IS_PYTHON, c"Py_Initialize") =>
+            {
+                Self::MayBeginByItself
+            }
             _ => Self::Sound,
         }
+    }
+
+    /// Whether its transactions must write under the lock, so that no conflict fails their `COMMIT`.
+    pub fn mishandles_failed_commit(self) -> bool {
+        matches!(self, Self::HidesFailedCommit | Self::NeverBeginsAgain)
+    }
+
+    pub fn needs_late_rollback(self) -> bool {
+        matches!(self, Self::NeedsLateRollback | Self::NeverBeginsAgain)
     }
 }
 

@@ -33,6 +33,23 @@ pub unsafe fn is_armed(api: Api, db: *mut ffi::Db) -> bool {
     Internals::of(api).progress().is_some_and(|place| unsafe { place.is_armed(db) })
 }
 
+/// Whether the connection has the handler, be it in the middle of a step. The caller must hold its mutex.
+pub unsafe fn is_set(api: Api, db: *mut ffi::Db) -> bool {
+    // SAFETY: the caller's promise.
+    Internals::of(api).progress().is_some_and(|place| unsafe { place.has_ours(db) })
+}
+
+/// Sets the profile callback even in a process that otherwise keeps out of SQLite's memory. Says whether the connection
+/// now has it. The caller must hold its mutex.
+pub unsafe fn insist_on_resets(api: Api, db: *mut ffi::Db) -> bool {
+    Internals::of(api).prove_profile_hook(api);
+    // SAFETY: the caller's promise.
+    unsafe {
+        watch_resets(api, db, true);
+        Internals::of(api).spare_hook(SpareHook::Profile).is_some_and(|place| place.has_ours(db))
+    }
+}
+
 /// Sets the authorizer, unless the application has its own. The caller must hold the mutex of a connection that is opening a
 /// file. At other times SQLite may have put the application's aside.
 pub unsafe fn watch_preparations(api: Api, db: *mut ffi::Db) {
@@ -79,7 +96,7 @@ unsafe fn listen_again(api: Api, db: *mut ffi::Db) {
     }
 }
 
-unsafe fn tell(api: Api, db: *mut ffi::Db, news: impl Fn(&mut Database)) {
+unsafe fn tell(api: Api, db: *mut ffi::Db, mut news: impl FnMut(&mut Database)) {
     if !file::is_inside_call() {
         file::guard(ffi::OK, || {
             // SAFETY: SQLite holds the connection's mutex.
@@ -96,24 +113,25 @@ unsafe extern "C" fn on_progress(db: *mut c_void) -> c_int {
     // SAFETY: SQLite passes the connection that `arm` gave it, and holds its mutex.
     unsafe {
         let Some((api, place)) = Internals::by_progress_handler(db) else { return 0 };
-        if place.is_armed(db) {
-            look(api, db);
-        }
+        let interrupts = place.is_armed(db) && look(api, db);
         // SQLite also calls it as it prepares a statement, and no second call follows that.
         if Internals::of(api).may_be_stepping(db) {
             place.note_call(db);
         }
+        interrupts.into()
     }
-    0
 }
 
-unsafe fn look(api: Api, db: *mut ffi::Db) {
+/// Says whether to interrupt the step.
+unsafe fn look(api: Api, db: *mut ffi::Db) -> bool {
+    let mut interrupts = false;
     // SAFETY: SQLite holds the connection's mutex.
     unsafe {
         let newest = Internals::of(api).newest_statement(db).filter(|raw| api.sql(*raw).is_null());
         let has_blob = newest.is_some_and(|raw| Statement::new(api, raw).is_blob());
         if has_blob || !trace::is_heard(api, db) {
-            tell(api, db, |database| database.note_step(has_blob));
+            tell(api, db, |database| interrupts |= database.note_step(has_blob));
         }
     }
+    interrupts
 }

@@ -9,6 +9,7 @@ use pagefold_client::Writers;
 use pagefold_format::header::{self, Header};
 
 use crate::host::Host;
+use crate::runtime::Habit;
 
 /// What decides how one file is written.
 pub struct WriterRule {
@@ -19,8 +20,8 @@ pub struct WriterRule {
     pub has_pointer_maps: bool,
     /// Whether its program has asked for `auto_vacuum`, and a release that did not keep pointer maps has made it.
     pub lacks_pointer_maps: bool,
-    /// Whether the transaction's driver would report a conflict at a statement, but not at `COMMIT`.
-    pub hides_failed_commit: bool,
+    /// What the transaction's driver does when that fails.
+    pub habit: Habit,
 }
 
 impl WriterRule {
@@ -30,7 +31,7 @@ impl WriterRule {
             has_seen_header: false,
             has_pointer_maps: false,
             lacks_pointer_maps: false,
-            hides_failed_commit: false,
+            habit: Habit::Sound,
         }
     }
 
@@ -48,7 +49,7 @@ impl WriterRule {
 
     /// A transaction that is named `concurrent` overrules that, and so does a lone statement that is safe to run again.
     pub fn writers(&self, is_concurrent: bool, host: Option<&Host>) -> Writers {
-        let usual = if self.hides_failed_commit { Writers::One } else { self.chosen };
+        let usual = if self.habit.mishandles_failed_commit() { Writers::One } else { self.chosen };
         let chosen = if is_concurrent { Writers::Many } else { usual };
         if self.has_pointer_maps || host.is_some_and(Host::has_other_writable_file) {
             Writers::One

@@ -20,7 +20,12 @@ PROGRAM = """
     if way == 'plain': db.set_trace_callback(lambda sql: None)
     if way == 'authorizer': db.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_PRAGMA))
     db.execute("ATTACH './%s.db' AS own" % name)
-    db.executescript('BEGIN; INSERT INTO orders VALUES (1); INSERT INTO outbox VALUES (1)')
+    work = 'BEGIN; INSERT INTO orders VALUES (1); INSERT INTO outbox VALUES (1)'
+    try: db.executescript(work)
+    except sqlite3.OperationalError:
+        # A transaction that has begun unheard is busy once.
+        assert way == 'plain'
+        db.rollback(), db.executescript(work)
     print(), input(), db.execute('COMMIT')
 """
 LOOK = "print(sqlite3.connect(sys.argv[1], isolation_level=None).execute(sys.argv[2]).fetchall())"

@@ -11,14 +11,14 @@ db = shop()
 PROGRAM = """
     [$db, $other] = [new PDO('sqlite:shop.db'), new PDO('sqlite:shop.db')];
     function attempt($step) { try { $step(); echo "ok "; } catch (PDOException) { echo "failed "; } }
-    $db->beginTransaction();
+    $db->exec('BEGIN DEFERRED');  // Unlike beginTransaction(), this takes no lock, and so can lose.
     $db->exec('UPDATE stock SET n = ' . ($db->query('SELECT n FROM stock')->fetchAll()[0][0] - 1));
     $other->exec('UPDATE stock SET n = 7');
-    attempt(fn() => $db->commit());
+    attempt(fn() => $db->exec('COMMIT'));
     attempt(fn() => $db->exec('SELECT * FROM stock'));
     $write = 'INSERT INTO log VALUES (1)';
     attempt(fn() => $db->exec($argv[1] == 'control' ? $write : "SAVEPOINT a; $write; RELEASE a"));
-    attempt(fn() => $db->rollBack());
+    attempt(fn() => $db->exec('ROLLBACK'));
 """
 told = must(call([*under_run("shop.db=shop"), "php", "-r", PROGRAM, MODE], cwd=TMP, PAGEFOLD_WRITERS="many")).split()
 need(told[0] == "failed", "there was no conflict")

@@ -21,7 +21,12 @@ app = Shell("file:shop?vfs=pagefold")
 app.must("SELECT * FROM log")
 if not CONTROL:
     app.do("db.set_trace_callback(len)")
-app.must("BEGIN", "SAVEPOINT item", "INSERT INTO log VALUES ('order')", "RELEASE item", "SAVEPOINT item")
+# The transaction may be refused once. The callback is set again for the second attempt, which must go through.
+app.must("BEGIN", "SAVEPOINT item")
+if "SQLITE_BUSY" in app.sql("INSERT INTO log VALUES ('order')"):
+    app.must("ROLLBACK"), app.do("db.set_trace_callback(len)")
+    app.must("BEGIN", "SAVEPOINT item", "INSERT INTO log VALUES ('order')")
+app.must("RELEASE item", "SAVEPOINT item")
 os.killpg(server.pid, signal.SIGSTOP)
 time.sleep(0.5)
 need(failed(app.sql("SELECT sum(length(v)) FROM cold")), "the read did not fail")

@@ -105,12 +105,12 @@ fn pdo_saves_no_write_before_its_late_rollback_and_then_goes_on() {
     db.run("CREATE TABLE stock AS SELECT 3 AS n");
     let program = r#"
         [$db, $rival] = [new PDO("sqlite:shop.db"), new PDO("sqlite:shop.db")];
-        $db->beginTransaction();
+        $db->exec("BEGIN DEFERRED");
         $db->exec("UPDATE stock SET n = n * n");
         $rival->exec("UPDATE stock SET n = 50");
-        try { $db->commit(); exit(1); } catch (PDOException) {}
+        try { $db->exec("COMMIT"); exit(1); } catch (PDOException) {}
         for ($try = 0; $try < 3; $try++) try { $db->exec("UPDATE stock SET n = 7"); } catch (PDOException) {}
-        $db->rollBack();
+        $db->exec("ROLLBACK");
         $db->exec("UPDATE stock SET n = n + 1");
         $db->beginTransaction();
         $db->exec("UPDATE stock SET n = n * n");

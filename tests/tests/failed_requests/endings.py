@@ -6,9 +6,11 @@ usage: endings.py EXTENSION PROXY_PORT SERVER_PORT CASE
 import ctypes
 import itertools
 import os
+import random
+import sqlite3
 import sys
-from contextlib import closing
-from sqlite3 import SQLITE_BUSY, SQLITE_INTERRUPT
+from contextlib import closing, suppress
+from sqlite3 import SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR
 
 import cases
 import refusals
@@ -17,7 +19,7 @@ from cases import clients, every_k, failure_of
 from proxy import UNAVAILABLE, Fault, Proxy
 from refusals import ADD, LOG, OPEN_QUERY, added
 from scenarios import FIRST_HALF, HALVES, SCENARIOS
-from trial import load
+from trial import load, perform
 
 ADD_NOTE = "INSERT INTO notes VALUES ('one more')"
 BUSY_HANDLER = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_int)
@@ -66,12 +68,12 @@ def no_later_savepoint_commits_after_a_late_rollback_to_one():
     item, undo = ("SAVEPOINT item", ADD, "RELEASE item"), ("ROLLBACK TO item", "RELEASE item")
     laters = item * 3, (item + undo) * 3, (ADD, HALVES, "PRAGMA user_version", "CREATE TABLE more(n)") * 2
     for kind, query, later, ending in itertools.product(
-        (cases.Kind.PLAIN, cases.Kind.LOGGED), (cases.NOTHING, "VALUES (1), (2), (3)"), laters, ("commit", "rollback")
+        (cases.Kind.PLAIN, cases.Kind.LOGGED), ("PRAGMA cache_spill", "PRAGMA function_list"), laters, ("commit", "rollback")
     ):
         with clients(LOG, kind) as (db, other):
             assert failure_of(db, HALVES, "BEGIN", "SAVEPOINT item") == 0
             cases.proxy.arm(Fault.OUTAGE, 0)
-            assert failure_of(db, FIRST_HALF) and not db.in_transaction
+            assert failure_of(db, FIRST_HALF) and db.in_transaction
             cases.proxy.disarm()
             with closing(db.execute(query)):
                 assert failure_of(db, "ROLLBACK TO item") == 0
@@ -163,6 +165,119 @@ def interrupt_a_commit_that_loses():
 
 def an_interrupted_commit_that_loses_in_plain_mode_does_not_outwait_its_busy_handler():
     in_plain_mode("interrupt_a_commit_that_loses")
+
+
+def fail_a_read(db):
+    cases.proxy.arm(Fault.OUTAGE, 0)
+    code = failure_of(db, HALVES)
+    assert code & 0xFF in (SQLITE_IOERR, SQLITE_BUSY), code
+    cases.proxy.disarm()
+
+
+def nothing_is_saved_of_a_transaction_that_catches_its_errors_and_goes_on():
+    def write_blob(db):
+        with db.blobopen("bytes", "b", 1) as blob:
+            blob.write(b"x")
+
+    template = scenarios.in_memory("CREATE TABLE log(n); CREATE TABLE bytes AS SELECT zeroblob(1) AS b")
+    steps = ADD, OPEN_QUERY, "CREATE TABLE more(n)", "SAVEPOINT s", "RELEASE s", "PRAGMA user_version = 7", write_blob
+    kinds, levels = (cases.Kind.PLAIN, cases.Kind.LOGGED, cases.Kind.TRACED), (None, "", "IMMEDIATE")
+    for kind, level in itertools.product(kinds, levels):
+        with clients(template, kind) as (db, other):
+            db.isolation_level, chance = level, random.Random(69)
+            for count in [*range(6)] * 4:
+                later, before = chance.choices(steps, k=count), list(other.iterdump())
+                assert failure_of(db, *["BEGIN"] * (level is None), ADD) == 0
+                fail_a_read(db)
+                for step in later:
+                    with suppress(sqlite3.Error):
+                        perform(db, step)
+                    assert db.in_transaction, (kind, level, later)
+                with suppress(sqlite3.Error):
+                    db.commit()
+                    raise AssertionError(f"the commit has succeeded: {kind, level, later}")
+                db.rollback()
+                assert list(other.iterdump()) == before, (kind, level, later)
+                assert other.execute("PRAGMA user_version").fetchall() == [(0,)]
+
+
+def a_program_that_never_rolls_back_gets_over_a_failed_transaction():
+    def job(db, *statements):
+        with suppress(sqlite3.Error):
+            return failure_of(db, *statements) == 0 and db.commit() is None
+        return False
+
+    kinds = cases.Kind.PLAIN, cases.Kind.LOGGED, cases.Kind.TRACED, cases.Kind.GUARDED, cases.Kind.ATTACHED
+    for kind, level, first in itertools.product(kinds, (None, "", "IMMEDIATE"), ((), (OPEN_QUERY,))):
+        with clients(LOG, kind) as (db, other):
+            db.isolation_level, begin = level, ["BEGIN"] * (level is None)
+            assert failure_of(db, *begin, ADD) == 0
+            fail_a_read(db)
+            saved = [job(db, *begin, *first, ADD, ADD) for _ in range(5)]
+            assert saved[2:] == [True] * 3 and added(other) == 2 * sum(saved), (kind, level, first, saved)
+
+
+def queries_do_not_grow_stale_in_a_failed_transaction_that_is_never_rolled_back():
+    with clients(LOG) as (db, other):
+        db.isolation_level = ""
+        assert failure_of(db, ADD) == 0
+        fail_a_read(db)
+        assert failure_of(db, OPEN_QUERY) == SQLITE_INTERRUPT
+        for count in 1, 2, 3:
+            assert failure_of(other, ADD) == 0 and added(db) == count
+        assert failure_of(db, "COMMIT") and not db.in_transaction
+
+
+def a_transaction_that_may_have_gone_unheard_is_busy_once():
+    work = "BEGIN", "SAVEPOINT item", ADD, "RELEASE item", HALVES, ADD, "COMMIT"
+    for at, is_set_each_time in itertools.product(range(len(work) - 2), (False, True)):
+        with clients(LOG) as (db, other):
+            db.set_progress_handler(int, 1000), db.set_authorizer(lambda *_: 0)
+            codes = []
+            for attempt in range(3):
+                assert failure_of(db, *work[:at]) == 0
+                if is_set_each_time or attempt == 0:
+                    db.set_trace_callback(len)
+                codes.append(failure_of(db, *work[at:]) & 0xFF)
+                db.rollback()
+            assert codes == [SQLITE_BUSY, 0, 0] and added(other) == 4, (at, is_set_each_time, codes)
+
+
+def a_transaction_that_may_have_gone_unheard_is_busy_once_in_plain_mode_too():
+    in_plain_mode("a_transaction_that_may_have_gone_unheard_is_busy_once")
+
+
+def an_outage_is_never_taken_for_a_missing_table_or_column():
+    changes = "CREATE TABLE orders(a)", "ALTER TABLE log ADD COLUMN more", "DROP TABLE halves"
+    uses = "SELECT * FROM orders", "INSERT INTO orders VALUES (1)", "SELECT more FROM log", "CREATE TABLE halves(a)"
+    for sql, begin, kind in itertools.product(uses, ((), ("BEGIN",)), (cases.Kind.PLAIN, cases.Kind.GUARDED)):
+        for k in every_k():
+            with clients(LOG, kind) as (db, other):
+                assert failure_of(db, OPEN_QUERY) == failure_of(other, *changes) == failure_of(db, *begin) == 0
+                cases.proxy.arm(Fault.OUTAGE, k)
+                try:
+                    db.execute(sql).fetchall()
+                except sqlite3.Error as error:
+                    assert error.sqlite_errorcode & 0xFF in cases.OUTAGE_CODES, (sql, k, error)
+                    assert "no such" not in str(error) and "exists" not in str(error), (sql, k, error)
+                cases.proxy.disarm()
+                db.rollback()
+                assert failure_of(db, "SELECT * FROM absent") == sqlite3.SQLITE_ERROR
+
+
+def an_outage_is_never_taken_for_a_missing_table_in_plain_mode_either():
+    in_plain_mode("an_outage_is_never_taken_for_a_missing_table_or_column")
+
+
+def a_write_whose_reset_could_not_be_heard_is_refused_before_its_first_row():
+    profile = ctypes.CFUNCTYPE(None)(int)
+    with clients(SCENARIOS["flushes"]().template) as (db, other):
+        refusals.SQLITE.sqlite3_profile(handle_of(db), profile, None)
+        assert failure_of(db, "BEGIN", FIRST_HALF, cases.ADD_ORDERS) == 0
+        is_refused = sqlite3.sqlite_version_info < (3, 44)
+        assert failure_of(db, cases.ADD_ORDERS + " RETURNING id") == (SQLITE_INTERRUPT if is_refused else 0)
+        assert bool(failure_of(db, "commit")) == is_refused
+        assert other.execute(HALVES).fetchall() == [(not is_refused, 0)]
 
 
 def in_plain_mode(case):

@@ -150,6 +150,14 @@ cases! {
     an_unheard_rollback_by_a_temporary_r_tree_leaves_no_stale_row,
     an_interrupted_commit_does_not_fail_the_next_query,
     an_interrupted_commit_that_loses_in_plain_mode_does_not_outwait_its_busy_handler,
+    nothing_is_saved_of_a_transaction_that_catches_its_errors_and_goes_on,
+    a_program_that_never_rolls_back_gets_over_a_failed_transaction,
+    queries_do_not_grow_stale_in_a_failed_transaction_that_is_never_rolled_back,
+    a_transaction_that_may_have_gone_unheard_is_busy_once,
+    a_transaction_that_may_have_gone_unheard_is_busy_once_in_plain_mode_too,
+    an_outage_is_never_taken_for_a_missing_table_or_column,
+    an_outage_is_never_taken_for_a_missing_table_in_plain_mode_either,
+    a_write_whose_reset_could_not_be_heard_is_refused_before_its_first_row,
 }
 
 cases! {

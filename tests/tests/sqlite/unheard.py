@@ -51,6 +51,10 @@ def refused():
     db.set_authorizer(lambda action, *_: sqlite3.SQLITE_DENY if action == sqlite3.SQLITE_PRAGMA else sqlite3.SQLITE_OK)
     db.executescript("BEGIN; SELECT n FROM t")
     db.set_trace_callback(len)
+    if os.environ["PAGEFOLD_SQLITE_INTERNALS"] == "off":
+        # Statements may have gone unheard, so the transaction is busy once.
+        assert attempt(db, "UPDATE t SET n = 1").startswith("SQLITE_BUSY")
+        db.rollback(), db.executescript("BEGIN; SELECT n FROM t"), db.set_trace_callback(len)
     assert attempt(db, "UPDATE t SET n = 1") == ([] if CAN_RELAY else "SQLITE_CANTOPEN")
 
     # It was opened before the extension was loaded.

@@ -78,6 +78,10 @@ def exclusive(is_traced):
     name = new_database()
     other, db = connect(name), connect(":memory:", is_traced, name)
     other.execute("CREATE TABLE t(n)")
+    if is_traced and INTERNALS == "off":
+        # A transaction that has begun unheard is busy once. The next one begins unheard too.
+        assert db.execute("BEGIN") and number(db, "SELECT count(*) FROM t") is None
+        db.rollback(), db.set_trace_callback(len)
     db.executescript("BEGIN; SELECT n FROM t; PRAGMA locking_mode = EXCLUSIVE; COMMIT")
     other.execute("PRAGMA user_version = 1")
     assert number(db, "PRAGMA shop.user_version") != 0

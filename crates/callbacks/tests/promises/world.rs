@@ -79,6 +79,10 @@ impl HostView for Connection {
         self.running.iter().copied()
     }
 
+    fn prepared(&self) -> impl Iterator<Item = Self::Statement<'_>> {
+        self.running()
+    }
+
     fn has_other_writer(&self) -> bool {
         false
     }

@@ -9,6 +9,7 @@ use pagefold_format::header::Header;
 use super::{Database, TWO_DATABASES};
 use crate::ffi;
 use crate::host::{Host, Schema, Statement};
+use crate::runtime::Habit;
 
 const NO_JOURNAL: &str = "journal_mode is OFF for this attached database, so a failed statement could not have been \
     undone; nothing was saved in it, so ask for DELETE or MEMORY";
@@ -197,6 +198,9 @@ impl Database {
     pub(super) fn note_unsaved(&mut self, failure: Failure) -> Failure {
         let Some(host) = self.host else { return failure };
         self.machine.note_unsaved(&host, &failure, self.connection.is_predicate_locked());
+        if self.writer_rule.habit == Habit::HidesFailedCommit {
+            self.machine.note_hidden_commit(&host, &failure);
+        }
         if must_forget_savepoints(&host, &failure) {
             host.execute(c"BEGIN");
         }

@@ -8,6 +8,7 @@ use pagefold_client::Error;
 use super::Database;
 use crate::ffi;
 use crate::file::{Contents, is_applications_statement};
+use crate::hearing::UNHEARD_TRANSACTION;
 use crate::host::{Host, Statement};
 use crate::locking::Named;
 use crate::runtime::Habit;
@@ -23,7 +24,7 @@ impl Database {
     }
 
     /// One of the application's own statements is starting.
-    fn follow_application(&mut self, host: &Host, statement: Statement<'_>) {
+    pub(super) fn follow_application(&mut self, host: &Host, statement: Statement<'_>) {
         if statement.has_verb(&["commit", "end", "rollback"]) && !statement.rolls_back_to_savepoint() {
             self.connection.withdraw_offer();
         }
@@ -32,10 +33,11 @@ impl Database {
         }
         let habit = statement.sql().filter(|_| host.autocommit() && statement.begins()).map(Habit::of);
         if host.autocommit() {
-            self.writer_rule.hides_failed_commit = habit == Some(Habit::HidesFailedCommit);
+            self.writer_rule.habit = habit.unwrap_or_default();
+            self.machine.note_own_begin((habit == Some(Habit::MayBeginByItself)).then(|| statement.id()));
         }
         match habit {
-            Some(habit) => self.machine.note_driver(habit == Habit::NeedsLateRollback),
+            Some(habit) => self.machine.note_driver(habit.needs_late_rollback()),
             None => self.machine.follow_driver(host, statement),
         }
     }
@@ -53,6 +55,17 @@ impl Database {
             return None;
         }
         let error = self.connection.confirm_lock(&mut self.lock_confirmed, &mut self.waiter).err()?;
+        self.stop(statement, error)
+    }
+
+    /// Stops any work in a transaction that may have had statements which went unheard.
+    pub fn stop_if_unheard(&mut self, statement: Statement<'_>) -> Option<Recovery> {
+        let host = self.host.filter(|_| self.machine.is_locked() && self.machine.check().is_ok())?;
+        if statement.commits() {
+            self.fail_if_unheard();
+            return None;
+        }
+        let error = self.hearing.take_doubt(&host).then(|| Error::Busy(UNHEARD_TRANSACTION.into()))?;
         self.stop(statement, error)
     }
 

@@ -29,6 +29,10 @@ impl Database {
         if !self.machine.is_writing() {
             self.check_hearing()?;
         }
+        if let Some(host) = &self.host {
+            let is_lost = || host.has_own_trace() && !host.is_heard();
+            self.machine.check_unheard_use(host, level > ffi::LOCK_SHARED, is_lost)?;
+        }
         if level > ffi::LOCK_SHARED || !self.machine.may_ignore_report(self.host.as_ref()) {
             self.machine.report_late(self.host.as_ref())?;
         }

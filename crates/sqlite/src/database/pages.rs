@@ -199,6 +199,9 @@ impl Contents for Database {
 
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure> {
         if self.machine.is_locked() {
+            if offset >= header::LENGTH as u64 {
+                self.fail_if_unheard();
+            }
             match offset < header::LENGTH as u64 && self.machine.may_ignore_report(self.host.as_ref()) {
                 true => self.check_snapshot()?,
                 false => self.check_read()?,
@@ -308,6 +311,8 @@ impl Contents for Database {
 
     fn failed(&mut self, failure: Failure) {
         self.host.inspect(|host| self.machine.note_failure(host));
+        // A backup looks the same, and is preparing nothing.
+        self.host.filter(Host::is_between_statements).inspect(|host| host.fail_preparation(failure.code));
         self.may_be_untold = self.host.is_some_and(|host| host.is_loading_schema());
         self.last_error = failure.message;
     }

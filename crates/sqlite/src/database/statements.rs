@@ -25,22 +25,50 @@ impl Database {
             self.note_unwatched_use();
             self.note_unheard_spell();
             self.machine.note_relay(&host);
+            if let Some(begin) = host.running().find(|it| it.begins() && host.autocommit()) {
+                self.follow_application(&host, begin);
+            }
+            if self.hearing.note_spell(&host) {
+                // So the statement comes to the file for its pages.
+                host.release_memory();
+            }
         }
     }
 
+    /// Fails a transaction in which statements may have gone unheard, as one of its statements reads a page or commits.
+    pub(super) fn fail_if_unheard(&mut self) {
+        if self.host.is_some_and(|host| self.hearing.take_doubt(&host)) {
+            self.machine.heed(Err(Error::Busy(hearing::UNHEARD_TRANSACTION.into())));
+        }
+    }
+
+    /// Whether a full-text index is being written by a statement whose reset might undo the transaction unheard.
+    fn may_miss_reset(&self, host: &Host, starting: Statement<'_>) -> bool {
+        self.may_keep_by_version
+            && starting.writes()
+            && !host.autocommit()
+            && host.running().any(|it| it.answers_before_it_ends() && it.sql().is_some())
+            && !host.insist_on_resets()
+            && host.flushes_at_resets()
+            && starting.looks_like_a_modules()
+            && host.running().any(|it| it.answers_before_it_ends() && !it.may_be_at_a_row())
+    }
+
     /// The tripwire has found a step that is unheard, or that may be a blob's. SQLite traces none that misses its row.
-    pub fn note_step(&mut self, has_blob: bool) {
+    /// Says whether to interrupt it.
+    pub fn note_step(&mut self, has_blob: bool) -> bool {
         self.listen_again();
         self.has_missed_step |= self.host.is_some_and(|host| !host.is_heard());
         if has_blob && self.machine.tracker.has_run() {
             self.note_unwatched_use();
         }
+        self.machine.has_unheard_ending()
     }
 
     /// Statements may have gone unheard. If they set `locking_mode=EXCLUSIVE`, ended the transaction and set the mode back,
     /// nothing would show that SQLite has kept its snapshot. The end of a write always comes to the file.
     fn note_unheard_spell(&mut self) {
-        self.host.inspect(|host| self.machine.note_unheard_spell(host));
+        self.host.inspect(|host| self.machine.note_unheard_spell(host, !host.may_have_missed_steps()));
         let has_missed_step = std::mem::take(&mut self.has_missed_step);
         if let Some(host) = self.host.filter(|_| self.machine.is_locked() && !self.machine.is_writing())
             && (has_missed_step || !host.has_tripwire())
@@ -210,6 +238,9 @@ impl Database {
                 }
                 self.machine.look_for_stall(&host, statement);
                 let recovery = self.machine.note_end(statement);
+                if recovery.is_some() && is_applications_statement() {
+                    self.machine.note_loss(statement);
+                }
                 return recovery.or_else(|| {
                     is_applications_statement()
                         .then(|| self.machine.keep_stand_in(&host, statement, was_stopped))?
@@ -296,6 +327,10 @@ impl Database {
         }
         if let Some(failure) = self.machine.doubt_of(statement).filter(|_| event == Event::Start) {
             self.before_interrupting(&host, failure);
+            return true;
+        }
+        if self.may_miss_reset(&host, statement) {
+            self.before_interrupting(&host, Failure::new(ffi::INTERRUPT, hearing::UNHEARD_RESET));
             return true;
         }
         event == Event::Start && self.lets_writes_through() && statement.writes() && !host.autocommit()

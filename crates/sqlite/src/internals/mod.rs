@@ -15,6 +15,7 @@
 //! - An authorizer and a profile callback that do the same (`spare_hook`).
 //! - Ways to fail a statement as it starts, and to keep `BEGIN IMMEDIATE` from `temp` (`program`).
 //! - A way to fail a `COMMIT` that comes to no file and to no callback (`violations`).
+//! - A way to give a failed look at the schema as the error of a statement that is being prepared (`preparation`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
 //!
 //! `structs` declares the fields that are read. None is believed until `proof` has held it against the public functions,
@@ -27,6 +28,7 @@ mod hooks;
 mod interruption;
 mod length;
 mod pager;
+mod preparation;
 mod preupdate;
 mod program;
 mod progress;
@@ -46,6 +48,7 @@ use pagefold_client::Obstacle;
 pub use self::counters::Counters;
 pub use self::length::change_data_version;
 pub use self::pager::Pager;
+pub use self::preparation::replace_error;
 pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;
@@ -68,7 +71,8 @@ const SWITCH: &str = "PAGEFOLD_SQLITE_INTERNALS";
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Setting {
     On,
-    /// Only a connection's trace callback, once the application has replaced ours, and the count that fails a lost commit.
+    /// Only what keeps a failure from going unnoticed, and each part only once it is needed: the trace callback, the profile
+    /// callback, the count that fails a lost commit, and the error of a preparation.
     Off,
     /// None, so such a connection is refused.
     Never,
@@ -86,6 +90,9 @@ pub struct Internals {
     trace_hook: OnceLock<Option<trace_hook::Place>>,
     interruption: Option<interruption::Place>,
     violations: OnceLock<Option<violations::Place>>,
+    preparation: OnceLock<Option<preparation::Place>>,
+    /// Where the profile callback is, if that was proved later than the other hooks would have been.
+    late_profile_hook: OnceLock<Option<spare_hook::Place>>,
     has_data_version: bool,
     is_certified: bool,
     /// The next copy in this process. The list takes no lock to read, so a fork can't leave one held.
@@ -174,7 +181,19 @@ impl Internals {
 
     /// Where a connection has such a hook, if that is known.
     pub fn spare_hook(&self, kind: SpareHook) -> Option<spare_hook::Place> {
-        self.hooks?.spare(kind)
+        match (self.hooks, kind) {
+            (Some(hooks), _) => hooks.spare(kind),
+            (None, SpareHook::Profile) => *self.late_profile_hook.get()?,
+            (None, SpareHook::Authorizer) => None,
+        }
+    }
+
+    /// Finds that out for the profile callback, if it has been put off and is allowed.
+    pub fn prove_profile_hook(&self, api: Api) {
+        if self.hooks.is_none() && self.prove_trace_hook(api) {
+            let find = |scratch: &Scratch| hooks::Places::find(scratch)?.spare(SpareHook::Profile);
+            prove_once(&self.late_profile_hook, api, find);
+        }
     }
 
     /// The SQLite of a connection that has ours. The caller must hold its mutex.
@@ -229,10 +248,12 @@ impl Internals {
 
     /// Where a connection counts broken foreign keys. Few processes need to know, so it is proved only now.
     fn violations(&self, api: Api) -> Option<violations::Place> {
-        if self.violations.get().is_none() && matches!(setting(), Ok(Setting::On | Setting::Off)) {
-            _ = self.violations.set(Scratch::open(api).as_ref().and_then(violations::Place::find));
-        }
-        *self.violations.get()?
+        prove_once(&self.violations, api, violations::Place::find)
+    }
+
+    /// The same for where it has the statement that is being prepared.
+    fn preparation(&self, api: Api) -> Option<preparation::Place> {
+        prove_once(&self.preparation, api, preparation::Place::find)
     }
 
     /// How to take back an interruption, if that is known.
@@ -275,6 +296,8 @@ impl Internals {
             trace_hook: scratch.as_ref().map_or_else(OnceLock::new, |it| trace_hook::Place::find(it).into()),
             interruption: scratch.as_ref().and_then(interruption::Place::find),
             violations: OnceLock::new(),
+            preparation: OnceLock::new(),
+            late_profile_hook: OnceLock::new(),
             has_data_version: scratch
                 .as_ref()
                 .zip(layout.as_ref())
@@ -284,6 +307,19 @@ impl Internals {
             next: OnceLock::new(),
         }
     }
+}
+
+/// Finds a place when it is first needed, unless no private memory may be used.
+fn prove_once<T: Copy>(
+    place: &OnceLock<Option<T>>,
+    api: Api,
+    find: impl FnOnce(&Scratch) -> Option<T>,
+) -> Option<T> {
+    // Not `get_or_init`, which a fork could leave waiting for ever.
+    if place.get().is_none() && matches!(setting(), Ok(Setting::On | Setting::Off)) {
+        _ = place.set(Scratch::open(api).as_ref().and_then(find));
+    }
+    *place.get()?
 }
 
 /// Whether all of that memory may be used.

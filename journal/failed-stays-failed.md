@@ -1,0 +1,96 @@
+# A failed transaction stays failed
+
+## The problem
+
+SQLite rolls a transaction back for an I/O error. On a local file that takes a failing disk, and here an outage is enough. A program that caught
+the error and went on had its later writes saved without the earlier ones. [Earlier cures](failed-operations.md) covered only programs that use
+savepoints, and those that use our Python package.
+
+The rule is now PostgreSQL's: an empty transaction stands in after any failure of ours, until the program ends it. We had taken that to be
+impossible for Python, whose `rollback()` sends nothing outside a transaction. But it does send its `ROLLBACK` to the stand-in.
+
+A failed `COMMIT` is the exception. The program has ended that transaction, so the connection fails once and then works.
+
+## A program that never rolls back
+
+The rule alone stops such a program for good. Take a Python server whose requests say `INSERT`, `INSERT`, `commit()`. Each request gives up at
+its first statement, and the driver sends no `BEGIN` while a transaction is open. Those are just the calls of one transaction that catches each error.
+
+| option | what came of it |
+| --- | --- |
+| Refuse everything, as PostgreSQL does. | That server never recovers, and it did before. |
+| End the stand-in after some refusals or seconds, and fail the next commit. | Not built. If the program stops just there, Python's `commit()` finds no transaction and succeeds. Any threshold has such a place. |
+| Let statements run in the stand-in, for every driver. | Not built. After an explicit `BEGIN`, later lone writes would succeed and never be saved. That is the loss which Knex's pool once had. |
+| **Let them run only for a driver that begins by itself.** | Chosen. Such a driver saves no change of rows without a `COMMIT`, and that fails. The server loses two more requests. |
+
+Python's own `BEGIN` is told from the application's in that it is finalized at once, while the application's stays in the cache of statements. That is
+looked up only after a failure. With `cached_statements=0` an explicit `BEGIN` passes for the driver's. Nothing is then saved by half either, but lone
+writes of a program that never rolls back succeed until its next `BEGIN` or `COMMIT` fails, as they do on a local file after a busy error.
+
+After each query the stand-in is begun anew, or a server that only reads would keep one snapshot for ever.
+
+A program that sends `BEGIN` itself is freed by the next one. Its lone statements fail until then. No rule can do better, since they may be part of the failed transaction.
+
+## What the trials found in the first form
+
+| what happened | why | now |
+| --- | --- | --- |
+| `COMMIT` said that a foreign key was broken. | It went unheard, in a stand-in. That false error had been rare, and became the usual case. | The progress handler interrupts it, and the stand-in ends with it. |
+| A backup into the database succeeded in the stand-in. | It commits by itself. | It is refused, with a code that leaves the stand-in open. So is a blob, which used to end it. |
+| The work kept failing where the callback is set before each statement. | The stand-in's `ROLLBACK` was heard, the next `BEGIN` was not, and so that passed for the stand-in. | Its mark goes whenever statements have gone unheard after its end. |
+| A `CREATE` just after a new callback ended the stand-in unseen. | No relay can be put during a `CREATE`. | It is refused as a blob is. |
+
+## A transaction with unheard statements
+
+If a new trace callback is found inside a transaction, and our progress handler was not there to find it at once, a `BEGIN` or a `SAVEPOINT` may have
+been missed. That transaction is busy, once.
+
+- It is failed at a table's page or at the next statement. At the snapshot, SQLite's busy handler would ask again and forget the failure.
+- It is never failed beside a write that waits at a row, whose reset would roll back and tell nobody.
+- It is not failed if the callback is first found at its `COMMIT`. Nothing has failed in it then, and it is validated by pages.
+- To fail every such transaction would stop a program that sets its callback for each attempt. So none fails again until one has been heard from `BEGIN` to `COMMIT`.
+  Meanwhile a `RELEASE` that leaves the transaction open is known to have been an inner one, which alone cures `repeats/unheard_savepoint_confirms_lost_order`.
+
+If all hooks are replaced inside a transaction, a pragma that SQLite answers from page 1 calls no code of ours. That is an assumption.
+
+## Laravel
+
+Laravel sends no `ROLLBACK` after a failed `COMMIT`, and PDO in PHP 8.2 then refuses `beginTransaction()` by a flag of its own. No call reaches SQLite, so
+nothing can be mended afterwards. Such transactions now write under the lock, as Knex's do, and no conflict fails their `COMMIT`. The price is that they
+take turns. A fault at the `COMMIT` still stops that worker, as a disk's error would on a local file.
+
+## A reset that goes unheard
+
+With `PAGEFOLD_SQLITE_INTERNALS=off` we had no profile callback, and so missed an interrupted reset in which FTS5 rolls the transaction back.
+
+| option | what came of it |
+| --- | --- |
+| Refuse every write with `RETURNING` to an FTS5 table there. | It would stop any ORM that has such a trigger, on Debian 12's SQLite. |
+| Set the callback with `sqlite3_profile`. | That would silently replace the application's. |
+| **Find its place only when such a write comes.** | Chosen for `off`, which already made such exceptions. |
+| **Refuse the write before its first row.** | Chosen for `never` and beside the application's own profile callback, before SQLite 3.44. |
+
+## "No such table" in an outage
+
+SQLite checks its copy of the schema before it gives that error, and keeps the error if the check fails.
+
+| option | what came of it |
+| --- | --- |
+| Answer with `SQLITE_IOERR_NOMEM`, the one code that gets through. | Not built. The program is told that memory has run out, and a backup's source makes the same calls. |
+| Fail the next statement. | Not built. The wrong answer has been given by then. |
+| Show a made-up page 1 with another cookie, so that SQLite loads the schema and fails there. | Not built. It needs no private memory, but a backup and the loading of the schema would be shown it too. |
+| **Replace the error in SQLite's `Parse`.** | Chosen (`internals/preparation.rs`). Its place is proved in a scratch connection, at the first need. With `never` the old answer stays. |
+
+## Knex without our package: still open
+
+Knex 3.3 catches the error of `COMMIT`, fulfils `trx.commit()`, and rejects a promise that `knex.transaction()` has already dropped. These were tried, with `COMMIT` made to throw:
+
+| attempt | result |
+| --- | --- |
+| Tell that form from `knex.transaction(fn)`, and end the process or hang for it alone. | Both send the same three statements. The second form reports the error, and would be broken. |
+| Fail the close. | `knex.destroy()` is fulfilled though `close()` throws, and better-sqlite3 ignores what `sqlite3_close` returns. |
+| Count on an unhandled rejection. | There is none. |
+| Run the package's cure from the extension, through V8's C++ symbols. | **It works in a toy,** on Node 20 with better-sqlite3: `trx.commit()` is rejected. It was not kept. It calls five functions by mangled names, with no stable ABI, in any process that looks like Node. A driver that uses SQLite on a worker thread has no isolate there, so the loss would stay for it. |
+| **Fail the connection's next use.** | Done. Only a busy `COMMIT` had left anything to find. After an error that rolls back, such as an unknown outcome, no later call failed, against promise 8. |
+
+So the promise now holds for Knex, with its assumption that the connection is used again. A program that exits after `await trx.commit()` is still told nothing.
