@@ -32,5 +32,8 @@ connection to itself, and gave its lock to itself. That had been harmless until 
 
 ## What is left
 
-A fault can take the lock between that check and the commit, which is then validated only by its own reads. A plain `sqlite3` connection, another thread and an object that an ORM
-has kept are not seen.
+A plain `sqlite3` connection, another thread and an object that an ORM has kept are not seen. A fault that takes the lock after the check needs no care here, since the commit of a
+holder that has lost its lock is busy if anyone else has committed.
+
+`_ended.py` was expected to be needless once the extension kept a failed transaction failed. Without it, 84 of the packages' 86 scripts passed on Python 3.15. The other two saved
+half of a transaction that the program had itself interrupted, which the extension leaves to SQLite. So the file stays, for that alone.

@@ -138,8 +138,9 @@ class Attempt:
         """A commit is not validated against what a second connection has read. Only the lock keeps that true."""
         if self.db is None or not self._has_read_beside or self.db.total_changes == self._changes:
             return
-        # A connection learns that its lock has given way as its next statement starts.
-        if not (self.has_lock and _locking.ask(self.db, "SELECT 1") and _locking.ask(self.db, _OFFER)):
+        # A connection learns that its lock has given way as its next statement starts. That is busy if a fault has taken it.
+        sqlite3.Cursor(self.db).execute("SELECT 1").close()
+        if not (self.has_lock and _locking.ask(self.db, _OFFER)):
             raise _locking.busy(_UNGUARDED) if self.can_repeat() else sqlite3.OperationalError(_UNGUARDED)
         if not self.helpers.offer:
             _locking.ask(self.db, f"{_OFFER} = off")

@@ -1,7 +1,7 @@
-"""A program may catch an error that has rolled its whole transaction back, and go on.
+"""SQLite rolls a whole transaction back if the program interrupts a write. The program may catch that error, and go on.
 
 Its later writes would be saved without the earlier ones, and `commit()` would succeed. So these keep such a transaction open in
-name until the program ends it, and save nothing meanwhile.
+name until the program ends it, and save nothing meanwhile. The extension does the same for the failures that are its own.
 """
 
 import re
@@ -15,8 +15,6 @@ _T = TypeVar("_T")
 
 _VERB = re.compile(_locking.COMMENTS + r"(\w+)")
 _TO_SAVEPOINT = re.compile(r"\bTO\b", re.IGNORECASE)
-# Any other error that rolls back, such as that of `OR ROLLBACK`, is the program's own doing.
-_FAULTS = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_INTERRUPT, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_ABORT)
 
 
 class Connection(_attempt.Connection):
@@ -33,7 +31,8 @@ class Connection(_attempt.Connection):
         try:
             return step(*arguments)
         except sqlite3.Error as error:
-            if _attempt.code_of(error) in _FAULTS and was_open and not (self._is_exempt or self.in_transaction):
+            is_interruption = _attempt.code_of(error) == sqlite3.SQLITE_INTERRUPT
+            if is_interruption and was_open and not (self._is_exempt or self.in_transaction):
                 self._ended_by = error
             raise
 
