@@ -32,15 +32,13 @@ pub struct WrongClock(TempDir);
 impl WrongClock {
     /// One that is right, for now.
     pub fn right() -> Self {
-        Self::right_for(&Release::current())
-    }
-
-    /// The same, for the program of any release.
-    pub fn right_for(release: &Release) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let library = folder.path().join("shift.so");
-        let script =
-            format!("#!/bin/sh\nLD_PRELOAD={} exec {} \"$@\"\n", library.display(), release.binary.display());
+        let script = format!(
+            "#!/bin/sh\nLD_PRELOAD={} exec {} \"$@\"\n",
+            library.display(),
+            crate::binary().display()
+        );
         fs::write(folder.path().join("shift.c"), SHIFT_CLOCK).unwrap();
         fs::write(folder.path().join("script"), script).unwrap();
         let build =

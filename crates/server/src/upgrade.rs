@@ -79,8 +79,8 @@ impl Upgrader<'_> {
         for Member { address, version, .. } in self.old_servers(STALE).await? {
             if version < oldest {
                 return Err(Refusal::Unavailable(format!(
-                    "{address} has protocol version {version}, and this release cannot run beside it; upgrade the \
-                     cluster to version {oldest} first, or stop all of its servers"
+                    "{address} has protocol version {version}, and this release cannot run beside it; upgrade every \
+                     server to 0.1.0 first, or stop them all"
                 )));
             }
         }

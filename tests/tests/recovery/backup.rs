@@ -301,6 +301,26 @@ fn one_that_version_4_made_is_recovered_and_added_to() {
     recover_and_add_to("backup-of-version-4");
 }
 
+#[test]
+fn one_that_version_5_made_is_recovered_and_added_to() {
+    recover_and_add_to("backup-of-version-5");
+}
+
+#[test]
+fn one_that_version_6_made_is_recovered_and_added_to() {
+    recover_and_add_to("backup-of-version-6");
+}
+
+/// No server of this release serves their commands, but with an old server those could still write to the place.
+#[test]
+fn it_has_the_fences_at_which_versions_3_and_4_refuse_to_back_up() {
+    let source = Pagefold::serve();
+    source.command(&BACKUP);
+    for fence in ["0000000000000000", "+000000000000001"] {
+        assert!(source.path(&format!("backup/checkpoints/{fence}/fence")).is_file(), "{fence}");
+    }
+}
+
 /// Each has `shop` with two rows and its fork `trial`, and then both again after a recovery and one more row.
 fn recover_and_add_to(backup: &str) {
     let new = Pagefold::serve();

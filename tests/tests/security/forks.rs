@@ -239,22 +239,25 @@ fn a_fork_hides_its_past_on_whichever_server_of_a_replicated_cluster_owns_it() {
     }
 }
 
-pagefold_tests::test_previous_release!(
-    a_fork_of_the_previous_release_hides_its_past_after_an_upgrade,
-    a_fork_of_the_previous_release_hides_its_past_when_it_is_recovered_without_its_parent,
-    a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_though_it_has_merged_them,
-    a_backup_of_the_previous_release_hides_commits_that_were_dated_ahead_of_a_fork,
-    a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_even_after_a_recovery,
-);
-
-fn serve(release: &Release) -> Guarded {
-    let keys = Keys::new();
-    Guarded::on(Pagefold::serve_release(release, &[&keys.option("--token-keys", "trusted")]), keys)
-}
-
-fn upgrade(server: &mut Guarded) {
-    server.pagefold.stop();
-    server.pagefold.start_release(&Release::current());
+/// Serves one of the folders that `upgrade/make_samples.py` had each earlier release make, with any data that it has.
+fn old_forks(folder: &str) -> impl Iterator<Item = Guarded> {
+    [4, 5, 6].into_iter().map(move |version| {
+        let keys = Keys::new();
+        let mut pagefold = Pagefold::serve_with(&[&keys.option("--token-keys", "trusted")]);
+        pagefold.stop();
+        fs::remove_dir_all(pagefold.data()).unwrap();
+        let archive = repository().join(format!("tests/tests/security/forks-{version}.tar.xz"));
+        output(
+            pagefold
+                .client("tar")
+                .arg("-xJf")
+                .arg(archive)
+                .args(["--strip-components=2", &format!("./{folder}")]),
+        );
+        pagefold.start();
+        println!("The sample is of version {version}.");
+        Guarded { pagefold, keys }
+    })
 }
 
 /// Empties the server, and brings back from `backup` the fork alone.
@@ -262,7 +265,7 @@ fn recover_fork(server: &mut Guarded) {
     for command in ["recover --from backup", "recover --from backup --only ours/copy"] {
         server.pagefold.stop();
         fs::remove_dir_all(server.pagefold.data()).unwrap();
-        server.pagefold.start_release(&Release::current());
+        server.pagefold.start();
         server.command(&server.keys.token("*", "admin"), command).unwrap();
         let blame = server.command(&server.keys.token("ours/*", "read"), "blame ours/copy t 1").unwrap();
         assert!(blame.contains("own") && !blame.contains("secret"), "{blame}");
@@ -275,79 +278,41 @@ fn back_up_without_parents(server: &Guarded) {
     commands.iter().for_each(|it| drop(server.command(&server.keys.token("*", "admin"), it).unwrap()));
 }
 
-fn a_fork_of_the_previous_release_hides_its_past_after_an_upgrade(old: Release) {
-    let mut server = serve(&old);
-    let time = fork_twice(&server);
-    upgrade(&mut server);
-    assert_hidden(&server, "ours/copy", &time);
-}
-
-fn a_fork_of_the_previous_release_hides_its_past_when_it_is_recovered_without_its_parent(old: Release) {
-    let mut server = serve(&old);
-    fork_twice(&server);
-    back_up_without_parents(&server);
-    recover_fork(&mut server);
-}
-
-/// Has the previous release make the forks, before the date of the commits that they inherit.
-fn fork_what_is_dated_ahead(old: Release) -> (Guarded, WrongClock) {
-    let (clock, keys) = (WrongClock::right_for(&old), Keys::new());
-    let wrong = Release { binary: clock.program(), ..old };
-    let server =
-        Guarded::on(Pagefold::serve_release(&wrong, &[&keys.option("--token-keys", "trusted")]), keys);
-    let operator = server.keys.token("*", "admin");
-    clock.set_ahead_by(120);
-    server.open("theirs/shop", &operator).unwrap().run("UPDATE t SET a = 'secret'; UPDATE t SET a = 0");
-    clock.set_ahead_by(0);
-    for command in ["fork theirs/shop template", "fork template ours/copy"] {
-        server.command(&operator, command).unwrap();
-    }
-    (server, clock)
-}
-
-fn a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_though_it_has_merged_them(
-    old: Release,
-) {
-    for has_parent in [true, false] {
-        let (mut server, _clock) = fork_what_is_dated_ahead(old.clone());
-        let operator = server.keys.token("*", "admin");
-        let ours = server.open("ours/copy", &operator).unwrap();
-        for round in 0..12 {
-            ours.run(&format!("UPDATE t SET a = 'own {round}'"));
-            server.command(&operator, "gc ours/copy").unwrap();
-        }
-        if has_parent {
-            // Format 2 had no log. A backup moves all of that to the pack store.
-            server.command(&operator, "backup --to backup").unwrap();
-            fs::remove_dir_all(server.pagefold.data().join("packs/actions")).unwrap();
-        } else {
-            back_up_without_parents(&server);
-        }
-        upgrade(&mut server);
-        let token = server.keys.token("ours/*", "read");
-        let blame = server.command(&token, "blame ours/copy t 1").unwrap();
-        assert!(
-            blame.contains(if has_parent { "0 → own 0" } else { "own 11" }) && !blame.contains("secret"),
-            "{blame}"
-        );
-        assert!(
-            connect(&format!("{}&token={token}&version={SECRET}", server.pagefold.uri("ours/copy"))).is_err()
-        );
+#[test]
+fn a_fork_of_an_earlier_release_hides_its_past_after_an_upgrade() {
+    for server in old_forks("plain") {
+        assert_hidden(&server, "ours/copy", &fs::read_to_string(server.pagefold.path("time")).unwrap());
     }
 }
 
-fn a_backup_of_the_previous_release_hides_commits_that_were_dated_ahead_of_a_fork(old: Release) {
-    let (mut server, _clock) = fork_what_is_dated_ahead(old);
-    server.open("ours/copy", &server.keys.token("*", "admin")).unwrap().run("UPDATE t SET a = 'own'");
-    back_up_without_parents(&server);
-    recover_fork(&mut server);
+#[test]
+fn a_fork_of_an_earlier_release_hides_its_past_when_it_is_recovered_without_its_parent() {
+    old_forks("backup").for_each(|mut server| recover_fork(&mut server));
 }
 
-fn a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_even_after_a_recovery(old: Release) {
-    let (mut server, _clock) = fork_what_is_dated_ahead(old);
-    let operator = server.keys.token("*", "admin");
-    upgrade(&mut server);
-    server.open("ours/copy", &operator).unwrap().run("UPDATE t SET a = 'own'");
-    back_up_without_parents(&server);
-    recover_fork(&mut server);
+#[test]
+fn a_fork_of_an_earlier_release_hides_commits_that_were_dated_ahead_though_it_has_merged_them() {
+    for (folder, shown) in [("ahead-merged", "0 → own 0"), ("ahead-merged-alone", "own 11")] {
+        for server in old_forks(folder) {
+            let token = server.keys.token("ours/*", "read");
+            let blame = server.command(&token, "blame ours/copy t 1").unwrap();
+            assert!(blame.contains(shown) && !blame.contains("secret"), "{blame}");
+            let uri = server.pagefold.uri("ours/copy");
+            assert!(connect(&format!("{uri}&token={token}&version={SECRET}")).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_backup_of_an_earlier_release_hides_commits_that_were_dated_ahead_of_a_fork() {
+    old_forks("ahead-backup").for_each(|mut server| recover_fork(&mut server));
+}
+
+#[test]
+fn a_fork_of_an_earlier_release_hides_commits_that_were_dated_ahead_even_after_a_recovery() {
+    for mut server in old_forks("ahead") {
+        server.open("ours/copy", &server.keys.token("*", "admin")).unwrap().run("UPDATE t SET a = 'own'");
+        back_up_without_parents(&server);
+        recover_fork(&mut server);
+    }
 }

@@ -4,24 +4,38 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
 
-use pagefold_protocol::admin::Cluster;
-use pagefold_protocol::frame::{self, Decoder};
-use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response};
 use pagefold_tests::{MixedLoad, Pagefold, Release, output};
 
-/// Sends one request as a client of `version`.
-fn ask(server: &Pagefold, version: ProtocolVersion, request: &Request) -> Response {
-    let (mut greeting, mut decoder) = (frame::GREETING, Decoder::default());
-    greeting[greeting.len() - 1] = version.0;
+/// What the extension of each protocol version sends to open or create `shop`. All but the first two were recorded.
+const OPENINGS: [(u8, &[u8]); 4] = [
+    (2, b"pagefold\x02\x09\0\0\0\x01\0\0\0\x03\0\x04shop\x01\0"),
+    (3, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x03\x09\0\0\0\x01\0\0\0\x03\0\x04shop\x01\0"),
+    (4, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x04\x09\0\0\0\x01\0\0\0\x03\0\x04shop\x01\x01"),
+    (
+        5,
+        b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x05\
+          \x19\0\0\0\0\0\0\0\x01\0\0\0meet\0\x26\x72\x66\x6a\x9b\x5d\x18\xba\x06\x45\x39\x1a\x47\x8d\x68\xee\
+          \x0b\0\0\0\x01\0\0\0\x08\0\x01\0\x04shop\x01\x01",
+    ),
+];
+
+/// Sends bytes, and returns the bodies of the frames that come unasked, and then that of the answer to request 1.
+fn exchange(server: &Pagefold, bytes: &[u8]) -> (Vec<Vec<u8>>, Vec<u8>) {
     let mut socket = TcpStream::connect(("127.0.0.1", server.port())).unwrap();
-    socket.write_all(&[&greeting[..], &frame::encode(1, request).unwrap()].concat()).unwrap();
+    socket.write_all(bytes).unwrap();
+    let mut read = |length: usize| {
+        let mut bytes = vec![0; length];
+        socket.read_exact(&mut bytes).unwrap();
+        bytes
+    };
+    assert_eq!(read(9), b"pagefold\x02");
+    let mut unasked = Vec::new();
     loop {
-        if let Some(frame) = decoder.frame::<Response>().unwrap() {
-            return frame.message;
+        let [length, id] = [(); 2].map(|()| u32::from_le_bytes(read(4).try_into().unwrap()));
+        match (id, read(length as usize)) {
+            (1, answer) => return (unasked, answer),
+            (_, body) => unasked.push(body),
         }
-        let count = socket.read(decoder.space()).unwrap();
-        assert_ne!(count, 0);
-        decoder.filled(count);
     }
 }
 
@@ -33,14 +47,31 @@ fn row_commits(server: &Pagefold, name: &str) -> u64 {
 }
 
 #[test]
-fn a_client_of_version_3_is_refused_and_told_what_to_upgrade() {
+fn clients_before_version_6_are_told_to_upgrade_in_words_that_they_show() {
+    const IDENTITY: [u8; 2] = [0, 3];
+    const INVALID: [u8; 2] = [1, 7];
     let server = Pagefold::serve();
-    let open =
-        Request::Cluster(Cluster::Open { name: "shop".parse().unwrap(), create: true, may_recall: false });
-    let refusal = ask(&server, ProtocolVersion::V3, &open).unwrap_err();
-    assert!(matches!(&refusal, Refusal::Invalid(why) if why.contains("upgrade libpagefold")), "{refusal}");
+    for (version, opening) in OPENINGS {
+        let (unasked, answer) = exchange(&server, opening);
+        let words = String::from_utf8_lossy(&answer);
+        assert!(
+            answer.starts_with(&INVALID) && words.contains(&format!("protocol version {version},")),
+            "{words}"
+        );
+        assert!(words.contains("upgrade libpagefold and the pagefold command"), "{words}");
+        // Any frame that it can't read would end its connection. It knows a greeting, and version 5 an identity too.
+        let is_known = |body: &Vec<u8>| {
+            version >= 3 && body.starts_with(b"\x01\0\0\0hello")
+                || version == 5 && body.starts_with(&IDENTITY)
+        };
+        assert!(unasked.iter().all(is_known), "{unasked:?}");
+    }
     assert!(!server.command(&["list"]).contains("shop"));
-    ask(&server, ProtocolVersion::OLDEST, &open).unwrap();
+
+    let mut opening = OPENINGS[2].1.to_vec();
+    opening[26] = 6;
+    exchange(&server, &opening);
+    assert!(server.command(&["list"]).contains("shop"), "the same bytes are served under version 6");
 }
 
 pagefold_tests::test_previous_release!(

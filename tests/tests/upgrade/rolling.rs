@@ -61,10 +61,10 @@ impl Stores {
         self.write(group, Op::Delete(Bytes::from("member/")..Bytes::from("member0")));
     }
 
-    /// Stores what a server of version 3 says of itself at a time.
-    fn report_as_version_3(&self, group: usize, at: SystemTime) {
+    /// Stores what a server of an earlier version says of itself at a time.
+    fn report_as(&self, version: u8, group: usize, at: SystemTime) {
         let micros = at.duration_since(UNIX_EPOCH).unwrap().as_micros() as u64;
-        let member = postcard::to_stdvec(&("127.0.0.1:1", 0u64, 0u64, micros, 3u8)).unwrap();
+        let member = postcard::to_stdvec(&("127.0.0.1:1", 0u64, 0u64, micros, version)).unwrap();
         self.write(group, Op::Put("member/0000000000000001".into(), member.into()));
     }
 
@@ -108,23 +108,42 @@ fn wait_until(what: &str, holds: impl Fn() -> bool) {
 
 #[test]
 fn a_server_does_not_start_beside_one_of_version_3_but_does_once_that_is_silent() {
-    let (stores, current) = (Stores::start(), Release::current());
-    // As if it went on reporting for as long as the new one tries.
-    stores.report_as_version_3(1, SystemTime::now() + Duration::from_secs(600));
-    let (data, words) = (stores.folder.path().join("data"), "127.0.0.1:1 has protocol version 3");
-    assert_cannot_start(&current, &data, &stores.arguments(0), words);
+    start_beside(3);
+}
 
-    stores.report_as_version_3(1, SystemTime::now() - Duration::from_secs(60));
-    let server = stores.serve(&current, 0);
+#[test]
+fn a_server_does_not_start_beside_one_of_version_4_but_does_once_that_is_silent() {
+    start_beside(4);
+}
+
+fn start_beside(version: u8) {
+    let stores = Stores::start();
+    stores.report_as(version, 1, still_reporting());
+    assert_cannot_start_beside(&stores, version);
+
+    stores.report_as(version, 1, SystemTime::now() - Duration::from_secs(60));
+    let server = stores.serve(&Release::current(), 0);
     server.open("shop").run("CREATE TABLE t(x)");
     server.command(&["set", "shop", "ids", "declared"]);
     wait_until_upgraded(&server);
+}
+
+/// The date of a report that stays fresh for as long as a new server tries to start.
+fn still_reporting() -> SystemTime {
+    SystemTime::now() + Duration::from_secs(600)
+}
+
+fn assert_cannot_start_beside(stores: &Stores, version: u8) {
+    let (data, words) =
+        (stores.folder.path().join("data"), format!("127.0.0.1:1 has protocol version {version}"));
+    assert_cannot_start(&Release::current(), &data, &stores.arguments(0), &words);
 }
 
 pagefold_tests::test_previous_release!(
     servers_are_upgraded_one_at_a_time_under_old_and_new_clients,
     an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes,
     a_server_that_starts_after_an_old_one_has_left_gives_it_time_to_stop,
+    an_unfinished_upgrade_of_the_previous_release_keeps_this_one_out_until_its_old_server_is_gone,
     a_client_knows_what_its_server_understands,
     tokens_and_tls_work_between_the_releases,
     an_old_extension_is_held_to_the_limit_on_size,
@@ -216,6 +235,32 @@ fn a_server_that_starts_after_an_old_one_has_left_gives_it_time_to_stop(previous
     let left = Instant::now();
     wait_until_upgraded(&stores.serve(&Release::current(), 0));
     assert!(left.elapsed() >= Duration::from_secs(20));
+}
+
+fn an_unfinished_upgrade_of_the_previous_release_keeps_this_one_out_until_its_old_server_is_gone(
+    previous: Release,
+) {
+    let stores = Stores::start();
+    stores.report_as(5, 1, still_reporting());
+    let mut old = stores.serve(&previous, 0);
+    let mut load = MixedLoad::start(&previous, &old.url, &["shop"]);
+    let waits_for_version_5 = |server: &Pagefold| {
+        let status = server.client(&previous.binary).arg("status").output().unwrap();
+        String::from_utf8(status.stdout).unwrap().contains("upgrade")
+    };
+    assert_cannot_start_beside(&stores, 5);
+    assert!(waits_for_version_5(&old), "the attempt has shut version 5 out");
+    load.progress();
+
+    // The previous release would wait an hour for a server that has crashed.
+    stores.report_as(5, 1, SystemTime::now() - Duration::from_secs(60));
+    let new = stores.serve(&Release::current(), 1);
+    wait_until("version 5 is shut out", || !waits_for_version_5(&old));
+    old.kill();
+    old.start();
+    load.progress();
+    assert!(!is_upgraded(&new));
+    load.check();
 }
 
 fn a_client_knows_what_its_server_understands(previous: Release) {

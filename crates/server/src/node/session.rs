@@ -97,7 +97,7 @@ impl ClientSession {
         if version < ProtocolVersion::OLDEST {
             return reply.refuse(Refusal::Invalid(format!(
                 "this program speaks protocol version {version}, and the server needs {} or later; \
-                 upgrade libpagefold and the pagefold command on this machine",
+                 upgrade libpagefold and the pagefold command on this machine to 0.1.0 or later",
                 ProtocolVersion::OLDEST
             )));
         }
