@@ -155,7 +155,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
             }
         }
         // Only now, so that the store works on the next write meanwhile.
-        let settled = durable.into_iter().flatten().flat_map(|batch| settle(batch, Fate::Durable));
+        let settled = durable.into_iter().flatten().flat_map(|batch| batch.settle(Fate::Durable));
         acknowledge(settled.collect(), &shared);
     }
 }
@@ -220,10 +220,6 @@ fn gather(ready: &mut VecDeque<Arc<Owner>>) -> Vec<Batch> {
     batches
 }
 
-fn settle(batch: Batch, fate: Fate) -> Vec<Acknowledgement> {
-    batch.owner.clone().contain(|| batch.settle(fate))
-}
-
 async fn send(store: &dyn CommitStore, batches: &[Batch]) -> Result<Vec<bool>, StoreError> {
     let began = Instant::now();
     let outcome = store.write(batches.iter().map(|batch| batch.write.clone()).collect()).await;
@@ -241,14 +237,14 @@ async fn land(
     let (mut acknowledgements, mut unsettled) = (Vec::new(), Vec::new());
     for (index, batch) in batches.into_iter().enumerate() {
         match &outcome {
-            Ok(held) if held[index] => acknowledgements.extend(settle(batch, Fate::Durable)),
+            Ok(held) if held[index] => acknowledgements.extend(batch.settle(Fate::Durable)),
             _ => unsettled.push(batch),
         }
     }
     acknowledge(acknowledgements, shared);
     if !unsettled.is_empty() {
         let fates = insist(store, &unsettled, matches!(outcome, Err(StoreError::Unknown(_)))).await;
-        let settled = unsettled.into_iter().zip(fates).flat_map(|(batch, fate)| settle(batch, fate));
+        let settled = unsettled.into_iter().zip(fates).flat_map(|(batch, fate)| batch.settle(fate));
         acknowledge(settled.collect(), shared);
     }
 }

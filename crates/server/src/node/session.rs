@@ -140,7 +140,7 @@ impl ClientSession {
             Request::Transaction(_, _, Reclaim(_) | Renew | ConfirmReservation) => true,
             Request::Transaction(database, handle, PredicateLock(_)) => {
                 let caller = Caller { peer: self.id, handle: *handle };
-                self.owner_entry(*database).is_some_and(|entry| entry.owner.has_invited(caller))
+                self.owner_entry(*database).is_some_and(|entry| entry.owner.status().has_invited(caller))
             }
             _ => false,
         }
@@ -431,8 +431,8 @@ impl ClientSession {
             Err(denial) => {
                 let is_owed = |(owner, caller): (&Owner, Caller)| match profile.owed {
                     Owed::Never => false,
-                    Owed::ToPredicateHolder => owner.has_predicate_lock(caller),
-                    Owed::ToAnyHolder => owner.has_reservation(caller),
+                    Owed::ToPredicateHolder => owner.status().has_predicate_lock(caller),
+                    Owed::ToAnyHolder => owner.status().has_reservation(caller),
                 };
                 self.authorization
                     .grant_in_overtime()
@@ -457,8 +457,9 @@ impl ClientSession {
             profile,
             length,
             || {
-                writer
-                    .is_some_and(|(owner, caller)| owner.has_reservation(caller) || owner.has_invited(caller))
+                writer.is_some_and(|(owner, caller)| {
+                    owner.status().has_reservation(caller) || owner.status().has_invited(caller)
+                })
             },
             reply,
         )
@@ -517,7 +518,11 @@ impl ClientSession {
 }
 
 fn has_holder_on(owner_entries: &Mutex<OwnerEntries>, peer: PeerId) -> bool {
-    owner_entries.lock().values().filter_map(Weak::upgrade).any(|entry| entry.owner.has_holder_on(peer))
+    owner_entries
+        .lock()
+        .values()
+        .filter_map(Weak::upgrade)
+        .any(|entry| entry.owner.status().has_holder_on(peer))
 }
 
 impl Drop for ClientSession {

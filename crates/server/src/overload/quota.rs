@@ -166,7 +166,7 @@ impl Arrival {
     pub(super) fn has_room(&self) -> bool {
         let is_beside_others =
             matches!(self.step, Step::Turn(Turn::Begin { .. } | Turn::BeginWithRows { .. }));
-        !(is_beside_others && self.owner.is_full()
+        !(is_beside_others && self.owner.status().is_full()
             || self.share.is_exceeded(Work::Reads)
             || matches!(self.step, Step::Turn(_)) && self.share.is_exceeded(Work::Commits))
     }
@@ -174,7 +174,7 @@ impl Arrival {
     fn pace(mut self, mut permit: WorkPermit) {
         // The holder of a reservation may be unable to report a refusal.
         if self.share.owed[permit.work as usize].load(Relaxed) > MOST_LARGE * LARGE
-            && !(matches!(permit.work, Work::Commits) && self.owner.has_reservation(self.caller))
+            && !(matches!(permit.work, Work::Commits) && self.owner.status().has_reservation(self.caller))
         {
             return match permit.work {
                 // A transaction can do without these pages, and a read must not fail.

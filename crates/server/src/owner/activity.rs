@@ -10,6 +10,7 @@ use pagefold_protocol::rows::{MaxRowid, Rows};
 use pagefold_protocol::usage::Load;
 
 use super::Owner;
+use super::serial::questions::{AddReport, Scheduling, Trees, Validation};
 
 /// How many trees are reported one by one. The totals count all.
 const MOST_TREES: usize = 16;
@@ -49,18 +50,12 @@ impl Form {
 impl Owner {
     /// How its writers have been validated.
     pub fn validation(&self) -> ValidationReport {
-        self.state.lock().validation.clone()
+        self.ask(Validation)
     }
 
     /// Adds a client's report, and logs each obstacle the first time that it is told of.
     pub fn add_report(&self, report: &StatementCounts) {
-        let mut state = self.state.lock();
-        let counts = &mut state.validation.statements;
-        let known: Vec<_> = counts.obstacles().map(|(obstacle, _)| obstacle).collect();
-        counts.add(report);
-        let new: Vec<_> = counts.obstacles().filter(|(obstacle, _)| !known.contains(obstacle)).collect();
-        drop(state);
-        for (obstacle, _) in new {
+        for obstacle in self.ask(AddReport(report)) {
             let (database, reason, remedy) =
                 (&self.ownership.listing.name, obstacle.reason(), obstacle.remedy());
             tracing::warn!(%database, "a connection is validated by pages, because {reason}. {remedy}");
@@ -68,13 +63,13 @@ impl Owner {
     }
 
     pub fn gauges(&self) -> pagefold_sequencer::Gauges {
-        self.state.lock().sequencer.gauges()
+        self.ask(Scheduling)
     }
 
     /// The counts alone, which takes no I/O.
     pub fn totals(&self) -> Activity {
         let (head, usage) = (self.history.head(), self.history.usage());
-        let trees = self.state.lock().sequencer.report();
+        let trees = self.ask(Trees);
         Activity {
             name: self.ownership.listing.name.clone(),
             epoch: self.history.epoch(),
@@ -105,7 +100,7 @@ impl Owner {
 
     /// Whether a large commit is sending its pages ahead.
     pub fn has_uploads(&self) -> bool {
-        !self.state.lock().uploads.is_empty()
+        self.uploads.count() > 0
     }
 
     pub async fn usage(&self) -> Usage {
@@ -115,7 +110,7 @@ impl Owner {
     /// The counts, and the trees that account for most of them.
     pub async fn activity(&self) -> Activity {
         let mut activity = self.totals();
-        let mut trees = self.state.lock().sequencer.report();
+        let mut trees = self.ask(Trees);
         trees.sort_by_key(|tree| Reverse((tree.waited, tree.conflicts)));
         trees.truncate(MOST_TREES);
         let mut names =

@@ -13,8 +13,8 @@ use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Snapshot};
 use pagefold_sequencer::{Rejection, Request, check_ranges};
 
 use super::Owner;
-use super::decisions::Decided;
-use super::turns::now;
+use super::serial::questions::TakeIfFree;
+use super::serial::{Decided, Input};
 use super::waiter::{Cargo, Waiter, WaitingStatement};
 use crate::reader::GrantedTurn;
 use crate::throttle::give_way;
@@ -91,9 +91,7 @@ fn deliver(owner: &Arc<Owner>, mut waiter: Waiter, answer: Due) {
             owner.reader.begin(seen, lock_hints, waiter.lookups).await
         }),
         Due::GrantedTurn(grant) => owner.promptly(waiter.reply, async move |owner| {
-            let take_leaves = |leaves: &[_], version| {
-                owner.state.lock().sequencer.take_if_free(caller.into(), leaves, version)
-            };
+            let take_leaves = |leaves: &[_], snapshot| owner.ask(TakeIfFree { caller, leaves, snapshot });
             owner.reader.grant(grant, seen, waiter.lookups, take_leaves).await
         }),
         Due::Acquired(newest, grant) => {
@@ -107,9 +105,7 @@ fn deliver(owner: &Arc<Owner>, mut waiter: Waiter, answer: Due) {
                 Some(WaitingStatement::Later(acquire)) => {
                     let acquired = owner.reader.acquired(&acquire, seen, newest, grant).await;
                     Ok(acquired.unwrap_or_else(|reason| {
-                        let mut state = owner.state.lock();
-                        state.sequencer.lose(caller.into(), reason, now());
-                        owner.proceed(state);
+                        owner.tell(Input::Lose(caller, reason));
                         Answer::Lost(reason)
                     }))
                 }

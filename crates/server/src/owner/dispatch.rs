@@ -5,8 +5,7 @@ use std::sync::Arc;
 use pagefold_protocol::{At, Handle, Refusal};
 
 use super::Owner;
-use super::holders::Holder;
-use super::turns::now;
+use super::serial::{Holder, Input};
 use super::waiter::{Waiter, WaitingStatement};
 use crate::caller::Caller;
 use crate::limits::Limits;
@@ -138,30 +137,18 @@ impl Owner {
             Notice::Renew => {
                 // Or an owner that hears only from the lock's holder would seem to be cut off, and be asked to leave.
                 self.lease.note_use();
-                self.state.lock().sequencer.renew(caller.into(), now());
+                self.tell(Input::Renew(caller));
             }
-            Notice::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
+            Notice::Heartbeat => self.tell(Input::Heartbeat(caller)),
             Notice::Costs(costs) => self.traffic.statements.lock().add(&costs),
             Notice::Report(counts) => self.add_report(&counts),
-            Notice::GiveUp => {
-                let mut state = self.state_after_request_of(caller);
-                state.sequencer.give_up(caller.into(), now());
-                self.proceed(state);
-            }
-            Notice::PassLock(handle) => {
-                let mut state = self.state_after_request_of(caller);
-                state.sequencer.pass_lock(caller.into(), Caller { handle, ..caller }.into(), now());
-                self.proceed(state);
-            }
+            Notice::GiveUp => self.tell(Input::GiveUp(caller)),
+            Notice::PassLock(handle) => self.tell(Input::PassLock(caller, handle)),
             Notice::End { .. } if caller.handle == Handle::PROCESS => self.reader.settle(caller.peer),
             Notice::End { blamed } => {
-                self.withdraw_deferred(caller);
-                let mut state = self.state_after_request_of(caller);
+                self.tell(Input::End(caller, blamed));
                 self.reader.unpin(caller);
-                state.uploads.remove(&caller);
-                state.lock_recovery.note_release(caller);
-                state.sequencer.end(caller.into(), blamed, now());
-                self.proceed(state);
+                self.uploads.take(caller);
             }
         }
     }

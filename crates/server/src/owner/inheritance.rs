@@ -9,11 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use pagefold_format::{Epoch, PageNo, Version};
 use pagefold_history::History;
 use pagefold_protocol::rows::RowidAllocation;
-use pagefold_sequencer::{Handover, Sequencer};
+use pagefold_sequencer::Handover;
 use serde::{Deserialize, Serialize};
 
-use super::turns::now;
-use super::{Owner, State};
+use super::Owner;
 
 /// A table's root, the id before an allocation's first, and its last.
 type Run = (PageNo, i64, i64);
@@ -37,14 +36,11 @@ fn runs(handover: &Handover) -> impl Iterator<Item = Run> {
 }
 
 impl Inheritance {
-    /// Tells a new sequencer what was left for it.
-    pub fn take_up<T, C>(history: &History, sequencer: &mut Sequencer<T, C>) -> Self {
+    /// What was left for a new owner, and the part of it that is for its sequencer.
+    pub fn take_up(history: &History) -> (Self, Handover) {
         let Note { writers, issuers } = history.handover_note().unwrap_or_default();
-        sequencer.inherit(&writers, now());
-        Self {
-            issuers: runs(&writers).zip(issuers).collect(),
-            is_note_left: history.has_old_handover_note().into(),
-        }
+        let issuers = runs(&writers).zip(issuers).collect();
+        (Self { issuers, is_note_left: history.has_old_handover_note().into() }, writers)
     }
 
     pub fn includes(&self, table: PageNo, ids: &RowidAllocation) -> bool {
@@ -53,12 +49,13 @@ impl Inheritance {
 }
 
 impl Owner {
-    /// The note for the next owner if there is need of one, and the version at which it holds.
-    pub(super) fn handover_note(&self, state: &State) -> Option<(Version, Note)> {
-        let writers = Some(state.sequencer.handover()).filter(|it| !it.is_empty())?;
-        let issuer = |run| self.inheritance.issuers.get(&run).copied().unwrap_or(self.history.epoch());
-        let issuers = runs(&writers).map(issuer).collect();
-        Some((state.sequencer.validator().head(), Note { writers, issuers }))
+    /// Leaves the next owner a note of these writers as of a version, if there is need of one.
+    pub(super) async fn leave_note(&self, writers: Handover, version: Version) {
+        if !writers.is_empty() {
+            let issuer = |run| self.inheritance.issuers.get(&run).copied().unwrap_or(self.history.epoch());
+            let issuers = runs(&writers).map(issuer).collect();
+            _ = self.history.leave_handover_note(version, &Note { writers, issuers }).await;
+        }
     }
 
     /// Starts to remove the last owner's note, or each later manifest would carry it.

@@ -1,76 +1,63 @@
 //! One database's owner: it validates and orders commits, and has a [`Reader`] serve snapshots and pages.
 //!
-//! A commit passes through `prepare`, waits in `turns` for the sequencer to order it, and is made durable by
+//! A commit passes through `prepare`, is handed by `turns` to the `serial` part, which orders it, and is made durable by
 //! `commit`. An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
 
 mod activity;
 mod admission;
 mod commit;
-mod containment;
-mod decisions;
 mod delivery;
 mod dispatch;
-mod holders;
 mod inheritance;
-mod kept;
-mod lapses;
-mod lock_recovery;
 mod older_changes;
 mod prepare;
 mod progress;
+mod reclaiming;
 mod reservations;
+mod serial;
 mod settings;
 mod stage;
-mod submissions;
 mod tenure;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod uploads;
 mod waiter;
 mod zeroing;
 
-use std::collections::{HashMap, HashSet};
 use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::FutureExt;
-use pagefold_format::{CommitId, PageSet, Version};
+use pagefold_format::PageSet;
 use pagefold_history::History;
-use pagefold_protocol::fallbacks::ValidationReport;
-use pagefold_protocol::transaction::Snapshot;
 use pagefold_protocol::{DatabaseSettings, Ids, Refusal, Setting};
-use pagefold_sequencer::{Sequencer, Validator};
 use tokio::sync::Notify;
 
-use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
-use self::containment::{StateGuard, StateLock};
-use self::holders::Holders;
 use self::inheritance::Inheritance;
-use self::kept::KeptMemory;
-use self::lapses::Lapses;
-use self::lock_recovery::LockRecovery;
 use self::older_changes::OlderChanges;
 use self::progress::CacheProgress;
 pub use self::reservations::Suspension;
+use self::serial::questions::{Drain, IsIdle, IsSaving, RememberedBytes};
+use self::serial::{Input, Occasion, Serial, Status};
 use self::settings::{LOOSE_IN_EVERY_TABLE, SettingsCache};
-use self::submissions::Submissions;
 use self::tenure::Tenure;
 pub use self::tenure::locate;
 use self::turns::now;
-use self::waiter::{Cargo, Waiter};
-use crate::caller::{Caller, PeerId};
+use self::uploads::Uploads;
+use crate::caller::PeerId;
 use crate::expiry::FirstExpiry;
 use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
-use crate::reader::{Reader, snapshot_of};
+use crate::reader::Reader;
 use crate::reply::Reply;
 use crate::sizes::Sizes;
-use crate::throttle::{Throttle, measure};
+use crate::throttle::measure;
 use crate::traffic::Traffic;
 use crate::work_time::WorkTime;
 
@@ -78,17 +65,17 @@ use crate::work_time::WorkTime;
 const LAST_CALL: Duration = Duration::from_millis(500);
 /// It stops waiting sooner if none of them commits for this long, since all the others stand still meanwhile.
 const LAST_CALL_GAP: Duration = Duration::from_millis(20);
-/// So many barred ids take too little memory to be worth a new epoch.
-const FEW_BARRED: usize = 3000;
 
 /// What puts an answer together.
 type Work = dyn Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send;
 
 /// The owner of one database for one epoch.
 pub struct Owner {
+    /// For the tasks and the answers that any visit to the serial part may call for.
+    this: Weak<Self>,
     ownership: OwnershipRecord,
     history: Arc<History>,
-    /// It serves for as long as the phase is `Serving`. Its locks are taken after that of the state.
+    /// It serves for as long as the serial part does. Its locks are taken after that part's.
     reader: Reader,
     older_changes: OlderChanges,
     cache_progress: CacheProgress,
@@ -97,14 +84,9 @@ pub struct Owner {
     log: Log,
     settings: SettingsCache,
     forces_rows: bool,
-    state: StateLock,
-    /// What the sequencer last said to [`Owner::is_full`].
-    is_full: AtomicBool,
+    serial: Serial,
+    uploads: Uploads,
     first_expiry: FirstExpiry,
-    /// They are taken only under the lock of the state, so that none is between here and the sequencer.
-    submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
-    /// Those that first wait for [`OlderChanges`]. They too are taken only under the lock of the state.
-    deferred: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
     settled: Notify,
     /// Requests that have waited for a page are judged again one at a time, so that other databases get a turn between.
     resubmitting: tokio::sync::Mutex<()>,
@@ -115,41 +97,6 @@ pub struct Owner {
     pub region: crate::region::OwnerPart,
     pub work_time: WorkTime,
     pub traffic: Arc<Traffic>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    Serving,
-    /// It takes no new requests, and finishes the commits that it has ordered.
-    Draining,
-    Stopped,
-}
-
-struct State {
-    phase: Phase,
-    /// Whether new writers are asked to wait for the next owner.
-    is_closing: bool,
-    /// How many requests have been turned away for a [`Suspension`].
-    suspended_requests: u64,
-    sequencer: Sequencer<Waiter, Cargo>,
-    kept: KeptMemory,
-    holders: Holders,
-    lock_recovery: LockRecovery,
-    lapses: Lapses,
-    /// Whether a task is letting the sequencer's leases run out.
-    is_ticking: bool,
-    /// Whether a task is due to go on with requests that there was no time to judge.
-    is_catching_up: bool,
-    /// That of the last tenant to submit a request. Nothing is judged while it has to wait.
-    throttle: Option<Arc<Throttle>>,
-    /// The last commit that the sequencer knows to be durable.
-    saved: Snapshot,
-    unsaved: PendingCommits,
-    /// Ids that were said not to be saved, and so must never be.
-    barred: HashSet<CommitId>,
-    validation: ValidationReport,
-    uploads: HashMap<Caller, stage::Upload>,
-    unsaved_uploads: stage::UnsavedUploads,
 }
 
 /// How all of a server's owners have their writers take turns.
@@ -172,45 +119,8 @@ impl Owner {
         log: Log,
         turns: TurnSettings,
     ) -> Arc<Self> {
-        let head = history.head();
-        let mut sequencer =
-            Sequencer::new(Validator::new(head.version, head.shape, free, head.checksum), turns.lease);
-        if turns.forces_rows {
-            sequencer.always_expect_other_writers();
-        }
-        if turns.schedules_at_random {
-            let seed = fastrand::u64(..);
-            tracing::info!(seed, "scheduling at random");
-            sequencer.schedule_at_random(seed);
-        }
-        if head.version > Version(0) {
-            // The last owner's writers arrive all at once. The first would take itself to be alone, and lose.
-            sequencer.expect_other_writers(now());
-        }
-        let inheritance = Inheritance::take_up(&history, &mut sequencer);
-        let state = State {
-            phase: Phase::Serving,
-            is_closing: false,
-            suspended_requests: 0,
-            sequencer,
-            kept: KeptMemory::default(),
-            holders: Holders::default(),
-            lock_recovery: LockRecovery::new(history.lock_generation(), head.version, now()),
-            lapses: Lapses::new(
-                pagefold_history::LapseRecord::new(ownership.listing.id, history.epoch()),
-                history.lock_generation().is_some(),
-            ),
-            is_ticking: false,
-            is_catching_up: false,
-            throttle: None,
-            saved: snapshot_of(&head),
-            unsaved: PendingCommits::default(),
-            barred: HashSet::new(),
-            validation: ValidationReport::default(),
-            uploads: HashMap::new(),
-            unsaved_uploads: Default::default(),
-        };
-        let state = StateLock::new(state, history.clone());
+        let (inheritance, writers) = Inheritance::take_up(&history);
+        let serial = Serial::new(ownership.listing.id, &history, free, turns, &writers);
         let settings = SettingsCache::of(&history);
         if settings.is_loose_only_with_sequences() {
             tracing::warn!(
@@ -218,7 +128,8 @@ impl Owner {
                 "an earlier release set `ids loose`, so it covers only AUTOINCREMENT; set it again to cover every table"
             );
         }
-        Arc::new(Self {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
             ownership,
             reader: Reader::new(history.versions().clone(), Tenure::new(&history, &lease)),
             history,
@@ -229,11 +140,9 @@ impl Owner {
             log,
             settings,
             forces_rows: turns.forces_rows,
-            state,
-            is_full: AtomicBool::new(false),
+            serial,
+            uploads: Uploads::default(),
             first_expiry: FirstExpiry::default(),
-            submissions: Submissions::default(),
-            deferred: Submissions::default(),
             settled: Notify::new(),
             resubmitting: Default::default(),
             storing_generation: Default::default(),
@@ -264,6 +173,11 @@ impl Owner {
         &self.lease
     }
 
+    /// What its serial part has published.
+    pub fn status(&self) -> &Status {
+        self.serial.status()
+    }
+
     /// What `pagefold set` has chosen. It takes no lock.
     pub fn settings(&self) -> DatabaseSettings {
         self.settings.get()
@@ -283,33 +197,15 @@ impl Owner {
     async fn store_setting(self: &Arc<Self>, (name, value): (&str, &str)) -> Result<(), Refusal> {
         let stored = self.history.set_setting(name, value).await;
         self.settings.refresh(&self.history);
-        self.turn_away_lapsed();
+        self.tell(Input::SettingsChanged);
         stored.map_err(|error| self.failed(error))
-    }
-
-    /// Has the waiting commits lose that count on a setting which no longer holds.
-    fn turn_away_lapsed(self: &Arc<Self>) {
-        let has_lapsed = |request: &pagefold_sequencer::Request<Cargo>| {
-            matches!(request, pagefold_sequencer::Request::Commit(proposal, _)
-                if self.first_lapsed(&proposal.rows).is_some())
-        };
-        let mut state = self.state.lock();
-        state.sequencer.give_up_if(has_lapsed, now());
-        self.proceed(state);
     }
 
     /// Forgets a client process whose connection has ended. Its pins run their time, since it may be back.
     pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
         self.reader.settle(peer);
-        let mut state = self.state.lock();
-        // A client whose grant has ended still listens, and could not ask what became of an abandoned commit.
-        let mut unjudged = self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
-        unjudged.extend(self.deferred.remove(|(_, waiter)| waiter.caller.peer == peer));
-        let refusal = Refusal::Later("the connection is being closed".into());
-        unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(refusal.clone()));
-        state.uploads.retain(|caller, _| caller.peer != peer);
-        state.sequencer.disconnect(peer.0, now());
-        self.proceed(state);
+        self.uploads.retain(|caller| caller.peer != peer);
+        self.tell(Input::Disconnect(peer));
     }
 
     /// Lets go of what silent clients have left behind. It is called every second.
@@ -319,42 +215,22 @@ impl Owner {
         self.sweep_submissions();
         self.older_changes.tick();
         self.tick_inheritance();
-        let mut state = self.state.lock();
-        self.tick_lock_recovery(&mut state);
-        state.unsaved_uploads.tick();
-        let State { uploads, sequencer, kept, holders, .. } = &mut *state;
-        holders.excuse(sequencer);
-        let is_unread = self.reader.tick();
-        // With nobody waiting, a writer's lease can run out late, and calls for no answers.
-        if !sequencer.has_waiters() {
-            sequencer.tick(now());
-        }
-        if is_unread {
-            sequencer.shrink();
-            self.submissions.shrink();
-            self.deferred.shrink();
-        }
-        kept.settle(sequencer, is_unread && sequencer.is_idle());
-        uploads.retain(|caller, _| self.reader.has_pinned(*caller));
+        self.tell(Input::Second { is_unread: self.reader.tick() });
+        self.uploads.tick();
+        self.uploads.retain(|caller| self.reader.has_pinned(caller));
     }
 
     /// Whose memory it uses, and about how much of that its last commits and its barred ids take.
     pub fn remembered_bytes(&self) -> (Option<usize>, usize) {
-        let (changes, state) =
-            (self.reader.invalidations.bytes() + self.older_changes.bytes(), self.state.lock());
-        let barred = state.barred.capacity() * size_of::<CommitId>();
-        (state.kept.tenant(), changes + state.sequencer.validator().recent_bytes() + barred)
+        let (tenant, bytes) = self.ask(RememberedBytes);
+        (tenant, bytes + self.reader.invalidations.bytes() + self.older_changes.bytes())
     }
 
     /// Forgets the oldest quarter of those commits. Only the next epoch can do without the barred ids.
     pub fn forget_some(&self) {
         self.reader.invalidations.forget_some();
         self.older_changes.clear();
-        let mut state = self.state.lock();
-        state.sequencer.forget_some();
-        if state.barred.len() > FEW_BARRED {
-            self.stop_locked(&mut state);
-        }
+        self.tell(Input::ForgetSome);
     }
 
     pub fn is_serving(&self) -> bool {
@@ -362,63 +238,49 @@ impl Owner {
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.state.lock().phase == Phase::Stopped || self.history.has_panicked()
+        self.status().is_stopped() || self.history.has_panicked()
     }
 
     /// Lets the writers under way finish, turns new requests away, and waits until all commits are settled. Those who
     /// have reservations get no longer than any other: see [`Suspension`].
     pub async fn drain(&self) {
         // Turns are not handed on, so writers that were queueing here would collide under the next owner.
-        self.state.lock().is_closing = true;
+        self.tell(Input::Close);
         let (last_call, mut head, mut moved) = (now() + LAST_CALL, self.history.head().version, now());
-        while !self.state.lock().sequencer.is_idle() && now() < last_call.min(moved + LAST_CALL_GAP) {
+        while !self.ask(IsIdle) && now() < last_call.min(moved + LAST_CALL_GAP) {
             tokio::time::sleep(Duration::from_millis(2)).await;
-            let is_saving = !self.state.lock().unsaved.is_empty();
+            let is_saving = self.ask(IsSaving);
             if std::mem::replace(&mut head, self.history.head().version) < head || is_saving {
                 moved = now();
             }
         }
-        let (mut leaves_no_holder, mut note) = (false, None);
-        if let Ok(mut state) = self.serving() {
-            leaves_no_holder = !state.has_reclaimable_lock();
-            note = self.handover_note(&state);
-            state.phase = Phase::Draining;
-            self.reader.refuse_new_snapshots();
-            turn_all_away(&mut state);
-        }
+        let legacy = self.ask(Drain);
         loop {
             let settled = self.settled.notified();
-            if self.state.lock().unsaved.is_empty() {
+            if !self.ask(IsSaving) {
                 break;
             }
             settled.await;
         }
-        if let Some((version, note)) = note {
-            _ = self.history.leave_handover_note(version, &note).await;
+        let has_holder = legacy.as_ref().is_none_or(|legacy| legacy.has_holder);
+        if let Some(legacy) = legacy {
+            self.leave_note(legacy.writers, legacy.head).await;
         }
-        self.remove_lock_generation(|state| leaves_no_holder && state.phase == Phase::Draining).await;
+        self.remove_lock_generation(Occasion::Leaving { has_holder }).await;
     }
 
     /// Stops for good. Commits under way are abandoned, and their clients ask the next owner.
     pub fn stop(&self) {
-        self.stop_locked(&mut self.state.lock());
+        self.tell(Input::Stop);
     }
 
-    fn stop_locked(&self, state: &mut State) {
-        state.phase = Phase::Stopped;
-        state.unsaved = PendingCommits::default();
-        self.reader.stop();
-        turn_all_away(state);
-        let unjudged = self.submissions.remove(|_| true);
-        unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(Refusal::NotOwner));
-        state.uploads.clear();
-        self.history.close();
-        self.settled.notify_waiters();
-    }
-
-    /// The state, unless the owner has stopped taking requests.
-    fn serving(&self) -> Result<StateGuard<'_>, Refusal> {
-        Some(self.state.lock()).filter(|state| state.phase == Phase::Serving).ok_or(Refusal::NotOwner)
+    /// Does some of this owner's work in a loop that all share. A panic there is the end of this owner alone.
+    pub fn contain<T: Default>(&self, work: impl FnOnce() -> T) -> T {
+        catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| {
+            self.history.note_panic();
+            self.stop();
+            T::default()
+        })
     }
 
     /// The refusal for an error of the history, which may also be the end of this owner.
@@ -481,9 +343,4 @@ fn start_here(task: impl Future<Output = ()> + Send + 'static) {
     if task.as_mut().now_or_never().is_none() {
         tokio::spawn(task);
     }
-}
-
-/// Sends those who wait for a turn to the next owner.
-fn turn_all_away(state: &mut State) {
-    state.sequencer.abandon().for_each(|waiter| waiter.reply.refuse(Refusal::NotOwner));
 }

@@ -79,7 +79,7 @@ impl Owner {
         if self.history.versions().has_changes_after(snapshot) {
             return None;
         }
-        Some(self.state.lock().sequencer.validator().horizon()).filter(|horizon| snapshot < *horizon)
+        Some(self.status().horizon()).filter(|horizon| snapshot < *horizon)
     }
 
     /// The same, unless that has been looked up.

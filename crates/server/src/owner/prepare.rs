@@ -15,8 +15,9 @@ use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 use super::Owner;
 use super::activity::Form;
 use super::admission::admit_commit;
-use super::lock_recovery::in_grace;
-use super::turns::{InMemory, log_is_full, now};
+use super::serial::questions::Stale;
+use super::serial::{IsInGrace, in_grace};
+use super::turns::{InMemory, log_is_full};
 use super::waiter::{Cargo, Waiter};
 use crate::caller::Caller;
 use crate::limits::Limits;
@@ -68,10 +69,10 @@ impl Owner {
         }
         // A reservation outlasts a change of the settings, since its holder could not report a loss.
         if let Some(root) = self.first_lapsed(&conditions.rows)
-            && !self.has_reservation(caller)
+            && !self.status().has_reservation(caller)
         {
             // It may be about to reclaim one.
-            if self.state.lock().lock_recovery.is_in_grace(now()) || self.has_reservation(caller) {
+            if self.ask(IsInGrace) || self.status().has_reservation(caller) {
                 return reply.refuse(in_grace());
             }
             return reply.answer(Answer::Lost(AbortReason::ModeLapsed(root)));
@@ -173,7 +174,7 @@ impl Owner {
             .zip(stored)
             .filter_map(|(number, it)| Some((number, it?.page)))
             .collect();
-        let stale = self.state.lock().sequencer.validator().stale(snapshot, reads, &InMemory(self));
+        let stale = self.ask(Stale(snapshot, reads));
         if stale.len() <= MOST_TO_RECONCILE {
             for version in [snapshot, self.history.head().version] {
                 read(stale.clone(), version).await?;

@@ -1,6 +1,6 @@
 //! Requests for the exclusive lock and for predicate locks, and letting their holders finish before a planned move.
 //!
-//! Reservations are kept in memory alone, so the next owner knows nothing of them, but see `lock_recovery`.
+//! Reservations are kept in memory alone, so the next owner knows nothing of them, but see `reclaiming`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +13,9 @@ use pagefold_sequencer::Request;
 
 use super::Owner;
 use super::admission::admit_commit;
-use super::holders::Holder;
-use super::lock_recovery::{Restoration, in_grace};
+use super::reclaiming::Restoration;
+use super::serial::questions::{Confirm, IsHolder, SuspendReservations, SuspendedRequests};
+use super::serial::{Holder, Input, TakeInvitation};
 use super::turns::now;
 use super::waiter::{Cargo, Waiter};
 use crate::caller::{Caller, PeerId};
@@ -34,20 +35,18 @@ pub struct Suspension<'a> {
 
 impl<'a> Suspension<'a> {
     pub fn of(owner: &'a Owner) -> Self {
-        let mut state = owner.state.lock();
-        state.sequencer.suspend_reservations();
-        Self { owner, earlier_requests: state.suspended_requests }
+        Self { owner, earlier_requests: owner.ask(SuspendReservations) }
     }
 
     /// Whether it has kept a writer out.
     pub fn is_in_the_way(&self) -> bool {
-        self.owner.state.lock().suspended_requests > self.earlier_requests
+        self.owner.ask(SuspendedRequests) > self.earlier_requests
     }
 
     /// Waits for the reservations that are out, and says whether all have ended in time.
     pub async fn outlasts_holders(&self, timeout: Duration) -> bool {
         let deadline = now() + timeout;
-        while self.owner.state.lock().sequencer.has_reservations() {
+        while self.owner.status().has_holders() {
             if now() >= deadline {
                 return false;
             }
@@ -59,25 +58,11 @@ impl<'a> Suspension<'a> {
 
 impl Drop for Suspension<'_> {
     fn drop(&mut self) {
-        self.owner.state.lock().sequencer.resume_reservations();
+        self.owner.tell(Input::ResumeReservations);
     }
 }
 
 impl Owner {
-    /// Whether a caller has the exclusive lock or a predicate lock.
-    pub fn has_reservation(&self, caller: Caller) -> bool {
-        self.state.lock().sequencer.has_reservation(caller.into())
-    }
-
-    pub fn has_predicate_lock(&self, caller: Caller) -> bool {
-        self.state.lock().sequencer.validator().reservations.has_predicate_lock(caller.into())
-    }
-
-    /// Whether any of a process's writers has one.
-    pub fn has_holder_on(&self, peer: PeerId) -> bool {
-        self.state.lock().sequencer.validator().reservations.holders().any(|holder| holder.link == peer.0)
-    }
-
     /// Has a writer wait for the exclusive lock, unless its commit is already sure to be refused.
     pub(super) fn lock(self: &Arc<Self>, request: Request<Cargo>, waiter: Waiter) {
         if let Err(refusal) = admit_commit(&self.history, waiter.limits) {
@@ -95,8 +80,9 @@ impl Owner {
         wanted: Box<PredicateLock>,
         reply: Reply,
     ) {
-        let invitation = self.state.lock().lock_recovery.take_invitation(caller);
-        if let Some(claim) = invitation {
+        if self.status().has_invited(caller)
+            && let Some(claim) = self.ask(TakeInvitation(caller))
+        {
             let holder = Holder::asking(&reply);
             return self.later(reply, async move |owner| {
                 Restoration { owner: &owner, caller, claim, holder }.run(wanted).await
@@ -126,24 +112,15 @@ impl Owner {
     }
 
     /// Tells a caller whose commit can't go through whether there is a point in trying further.
-    pub(super) fn confirm_reservation(self: &Arc<Self>, caller: Caller) -> Result<Answer, Refusal> {
+    pub(super) fn confirm_reservation(&self, caller: Caller) -> Result<Answer, Refusal> {
         counters::OVERDUE_COMMIT_TRIES.inc();
-        let mut state = self.serving()?;
-        let is_reserved = state.sequencer.has_reservation(caller.into());
-        if is_reserved {
-            // Those who wait for it may have memory that it needs, beyond the reserve.
-            state.sequencer.give_up_if(|_| true, now());
-            self.proceed(state);
-        } else if state.lock_recovery.is_in_grace(now()) {
-            return Err(in_grace());
-        }
-        Ok(Answer::Reserved(is_reserved))
+        self.ask(Confirm(caller)).map(Answer::Reserved)
     }
 
     /// The limits for a caller's commit. A holder's history was within its limit when the reservation was granted, and it
     /// may have handed out rows since. So it is given room for one commit of any size.
     pub(super) fn limits_for(&self, caller: Caller, limits: Limits) -> Limits {
-        if self.history.usage().pack_bytes <= limits.history_size || !self.has_reservation(caller) {
+        if self.history.usage().pack_bytes <= limits.history_size || !self.status().has_reservation(caller) {
             return limits;
         }
         let room = limits.database_size.saturating_add(RESERVED_MARGIN_BYTES);
@@ -153,7 +130,7 @@ impl Owner {
     /// Notes that part of a request has come from a client, with its renewals behind it.
     pub fn note_progress(&self, peer: PeerId) {
         self.lease.note_use();
-        self.state.lock().sequencer.renew_link(peer.0, now());
+        self.tell(Input::Progress(peer));
     }
 
     /// The answer to a writer whose statement is valid in `version`, and has been granted a predicate lock. Its ids may
@@ -162,7 +139,7 @@ impl Owner {
         self.name_lock(caller, version).await?;
         loop {
             let settled = self.settled.notified();
-            if !self.serving()?.sequencer.has_reservation(caller.into()) {
+            if !self.ask(IsHolder(caller))? {
                 return Ok(Answer::Lost(AbortReason::NoTurn));
             }
             if self.history.head().version >= version {
@@ -185,7 +162,7 @@ impl Owner {
         let name = if is_reclaimable { self.name_lock(caller, head.version).await? } else { None };
         let (changes, first_pages) = self.reader.catch_up_to(&head, seen, true).await;
         // If it has the lock still, then that head is the one at which it was granted.
-        if !self.serving()?.sequencer.has_reservation(caller.into()) {
+        if !self.ask(IsHolder(caller))? {
             return Ok(Answer::Lost(AbortReason::NoTurn));
         }
         self.lease.check()?;

@@ -1,7 +1,7 @@
 //! Commits that are too large for one record of the log. Their pages go to the pack store first.
 
-use pagefold_format::{CommitId, PageSet, PageSize, Version};
-use pagefold_history::{Staged, Staging};
+use pagefold_format::{PageSet, Version};
+use pagefold_history::Staged;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::conditions::Bases;
 use pagefold_protocol::protection::{MOST_DISCARDABLE, PagesWanted};
@@ -11,12 +11,14 @@ use pagefold_protocol::transaction::{
 
 use super::Owner;
 use super::admission::{check_disk, check_history};
+use super::serial::Input;
+use super::serial::questions::NumberPages;
 use super::turns::now;
+use super::uploads::{Progress, Upload};
 use crate::budget::Charge;
 use crate::caller::Caller;
 use crate::limits::{Limits, too_large};
 use crate::reader::behind;
-use crate::uploads::{Holding, Place};
 
 /// How many large commits one database takes in at a time.
 const MAX_UPLOADS: usize = 8;
@@ -29,63 +31,6 @@ const MOST_PADDING: u32 = 1 << 17;
 
 /// How many pages are in memory at a time, to be compared with their bases.
 const BASES_AT_ONCE: usize = 64;
-
-/// The batches that one caller has sent so far.
-pub struct Upload {
-    staging: Staging,
-    progress: Progress,
-    /// The size of its pages. No commit can have more than its file may hold.
-    bytes: u64,
-    /// Those of its first batches, which stand for the pages that wait in memory to be packed.
-    charges: Vec<Charge>,
-    holding: Holding,
-    place: Place,
-}
-
-impl Upload {
-    /// Throws it away for lack of memory.
-    fn abandon(self) {
-        self.place.forfeit(now());
-    }
-}
-
-/// What the next batch, or the commit, must say to continue an upload.
-#[derive(PartialEq)]
-struct Progress {
-    /// A batch that was slow can come back after its caller has given up and begun another transaction.
-    attempt: CommitId,
-    batches: u32,
-    /// `None` if its pages are all new, and so rest on none.
-    snapshot: Option<Version>,
-    page_size: PageSize,
-}
-
-/// The bytes that have lately been staged, and not saved. They may be in the pack store until the next sweep, so a client
-/// that keeps starting again must not be able to add to them without end.
-#[derive(Default)]
-pub struct UnsavedUploads(u64);
-
-impl UnsavedUploads {
-    fn add(&mut self, bytes: u64, most: u64) -> Result<(), Refusal> {
-        if self.0 + bytes > most {
-            return Err(Refusal::Unavailable(
-                "too many large commits have lately been left unfinished".into(),
-            ));
-        }
-        self.0 += bytes;
-        Ok(())
-    }
-
-    pub fn note_saved(&mut self, staged: &Staged, page_size: PageSize) {
-        self.0 =
-            self.0.saturating_sub((staged.pages().len() - staged.freed().len()) * page_size.bytes() as u64);
-    }
-
-    /// Call it every second. It forgets more slowly than sweeps come.
-    pub fn tick(&mut self) {
-        self.0 -= self.0 / 128;
-    }
-}
 
 impl Owner {
     /// Gives a commit the numbers for its new pages, which can't be changed once they are staged.
@@ -104,7 +49,7 @@ impl Owner {
         // Others' new pages may come after these, and must not be past the limit for that.
         let last = u32::try_from(limits.database_size / shape.page_size.bytes() as u64).unwrap_or(u32::MAX);
         let last = last.max(head.shape.page_count);
-        let pages = self.serving()?.sequencer.set_aside(caller.into(), &wanted, (shape, &free), last, now());
+        let pages = self.ask(NumberPages { caller, wanted: &wanted, file: (shape, &free), last })?;
         Ok(Answer::FreePages(pages))
     }
 
@@ -146,15 +91,16 @@ impl Owner {
         if length * page_size.bytes() as u64 > most {
             return Err(too_large(limits.database_size));
         }
-        self.serving()?.sequencer.renew(caller.into(), now());
+        self.check_serving()?;
+        self.tell(Input::Renew(caller));
         self.reader.pin_snapshot(caller, snapshot, charge.budget())?;
         let progress =
             Progress { attempt, batches: number, snapshot: (!is_new).then_some(snapshot), page_size };
-        let is_holder = self.has_reservation(caller);
+        let is_holder = self.status().has_reservation(caller);
         let mut upload = match self.take_upload(caller, &progress) {
             Some(upload) => upload,
             None if number > 0 => return Ok(Answer::NotSaved(self.history.epoch())),
-            None if self.count_uploads() >= MAX_UPLOADS && !is_holder => {
+            None if self.uploads.count() >= MAX_UPLOADS && !is_holder => {
                 return Err(Refusal::Later("too many large commits are under way".into()));
             }
             None => {
@@ -181,10 +127,10 @@ impl Owner {
         if upload.bytes > most {
             return Err(too_large(limits.database_size));
         }
-        self.state
-            .lock()
-            .unsaved_uploads
-            .add(bytes, limits.history_size.saturating_add(most).saturating_add(UNSAVED_SLACK_BYTES))?;
+        self.uploads.note_staged(
+            bytes,
+            limits.history_size.saturating_add(most).saturating_add(UNSAVED_SLACK_BYTES),
+        )?;
         self.check_bases(&bases, snapshot).await?;
         self.zero_batch(&mut pages, &mut upload.staging);
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
@@ -193,7 +139,8 @@ impl Owner {
             upload.holding.add(charge.bytes());
             upload.charges.push(charge);
         }
-        self.serving()?.uploads.insert(caller, upload);
+        self.check_serving()?;
+        self.uploads.put(caller, upload)?;
         Ok(Answer::Staged)
     }
 
@@ -259,27 +206,27 @@ impl Owner {
 
     /// Lets go of a caller's batches, when it will have to start again anyway.
     pub fn abandon_upload(&self, caller: Caller) {
-        let upload = self.state.lock().uploads.remove(&caller);
-        upload.into_iter().for_each(Upload::abandon);
+        self.uploads.take(caller).into_iter().for_each(Upload::abandon);
     }
 
     /// By how much a caller may take the file past its limit. Nobody could tell beforehand how much the holder of the
     /// exclusive lock would write after its first row, so only the limit on history bounds that.
     fn margin_for(&self, caller: Caller, limits: Limits) -> u64 {
-        if !self.has_reservation(caller) {
+        if !self.status().has_reservation(caller) {
             0
-        } else if self.has_predicate_lock(caller) || limits.is_exceeded_by(self.history.head().shape) {
+        } else if self.status().has_predicate_lock(caller) || limits.is_exceeded_by(self.history.head().shape)
+        {
             RESERVED_MARGIN_BYTES
         } else {
             RESERVED_MARGIN_BYTES.saturating_add(limits.history_size)
         }
     }
 
-    fn count_uploads(&self) -> usize {
-        self.state.lock().uploads.len()
+    fn check_serving(&self) -> Result<(), Refusal> {
+        if self.status().is_serving() { Ok(()) } else { Err(Refusal::NotOwner) }
     }
 
     fn take_upload(&self, caller: Caller, progress: &Progress) -> Option<Upload> {
-        self.state.lock().uploads.remove(&caller).filter(|upload| upload.progress == *progress)
+        self.uploads.take(caller).filter(|upload| upload.progress == *progress)
     }
 }

@@ -8,16 +8,30 @@ use pagefold_protocol::frame::{Decoder, GREETING};
 use pagefold_protocol::transaction::{Request, WriterHints};
 use pagefold_protocol::{Answer, At, Handle, ProtocolVersion, Response};
 
+use super::serial::{Question, Visit};
+use super::waiter::Waiter;
 use super::*;
+use crate::caller::Caller;
 use crate::limits::Limits;
 use crate::node::tests::start_with_database;
 use crate::reply::Peer;
 use crate::request::Step;
+use crate::throttle::Throttle;
+
+/// Does something while the lock of the serial part is held.
+struct UnderTheLock<F>(F);
+
+impl<T, F: FnOnce() -> T> Question for UnderTheLock<F> {
+    type Answer = T;
+
+    fn answer(self, _: &mut Visit) -> T {
+        self.0()
+    }
+}
 
 impl Owner {
     pub fn panic_under_the_lock(&self) {
-        let _held = self.state.lock();
-        panic!("a bug");
+        self.ask(UnderTheLock(|| panic!("a bug")));
     }
 }
 
@@ -39,16 +53,18 @@ async fn a_reader_begins_and_reads_while_the_writers_lock_is_held() {
         Request::Fetch { snapshot: Version(1), page: PageNo::FIRST },
     ];
     let ((sender, answers), reader) = (mpsc::channel(), owner.clone());
-    let _held = owner.state.lock();
-    std::thread::spawn(move || {
+    let read = move || {
         let _entered = runtime.enter();
         for request in requests {
             let reply = Reply::new(Arc::new(Inbox(sender.clone())), 1, ProtocolVersion::CURRENT);
             let (step, _) = Step::of(request, &reader);
             reader.handle(Caller { peer: PeerId(9), handle: Handle(0) }, Limits::default(), step, reply);
         }
-    });
-    let [begun, page] = [(); 2].map(|()| answers.recv_timeout(Duration::from_secs(60)).expect("it waits"));
+    };
+    let [begun, page] = owner.ask(UnderTheLock(|| {
+        std::thread::spawn(read);
+        [(); 2].map(|()| answers.recv_timeout(Duration::from_secs(60)).expect("it waits"))
+    }));
     assert!(begun.len() < 4096 && page.len() > 4096);
     assert!(!owner.reader.tick(), "its snapshot is pinned");
 }
@@ -90,7 +106,7 @@ async fn a_request_that_a_leader_has_left_does_not_wait_for_another_tenants_thro
         (pagefold_sequencer::Request::Begin(WriterHints::default()), waiter, answers)
     };
     for (request, waiter, _) in (10..30).map(|peer| begin(peer, Some(throttle.clone()))) {
-        owner.submissions.push((request, waiter));
+        owner.serial.submit((request, waiter));
     }
     let (request, waiter, mut answers) = begin(9, None);
     owner.submit(request, waiter);

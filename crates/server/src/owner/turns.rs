@@ -1,36 +1,28 @@
-//! Handing requests to the sequencer, and keeping it going.
-//!
-//! Its `decisions` are taken under the owner's lock. Their `delivery` comes after that is released.
+//! Handing requests to the serial part, and acting on what it decides once its lock has been released.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{Acquire, ValidationMode};
-use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, Answer, Lookup, Want, WriterHints};
+use pagefold_protocol::transaction::{AdvisoryLock, Lookup, Want, WriterHints};
 use pagefold_protocol::{At, DatabaseSettings, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Past, Position, Request, WriterId};
 
-use super::containment::StateGuard;
-use super::decisions::Decided;
 use super::delivery::deliver_all;
-use super::lock_recovery::in_grace;
+use super::serial::questions::Tick;
+use super::serial::{Decided, Input, Occasion, Question, Wakes};
 use super::waiter::{Cargo, Waiter, WaitingStatement};
-use super::{Owner, Phase, State, start_here};
+use super::{Owner, start_here};
 use crate::caller::Caller;
-use crate::log::Urgency;
-use crate::reader::{behind, snapshot_of};
+use crate::reader::behind;
 use crate::reply::Reply;
 use crate::stages::Stage;
-use crate::throttle::{Throttle, give_way, measure};
+use crate::throttle::{Throttle, give_way};
 
 /// How often leases on turns are looked at, while anyone is waiting.
 const TICK: Duration = Duration::from_millis(10);
-
-/// Once a leader has judged this many requests, it answers them and leaves the next to another thread.
-const MOST_FOR_A_LEADER: usize = 8;
 
 /// The history, as far as it is in memory.
 pub struct InMemory<'a>(pub &'a Owner);
@@ -121,11 +113,6 @@ impl Owner {
         self.submit_unless_behind(request, seen.map_or(snapshot, |seen| seen.max(snapshot)), waiter);
     }
 
-    /// Whether new writers are to wait in the admission queue.
-    pub fn is_full(&self) -> bool {
-        self.is_full.load(Relaxed)
-    }
-
     /// What writers are told about rows, unless they are to be validated by pages.
     pub(super) fn validation_mode(&self) -> Option<ValidationMode> {
         let DatabaseSettings { validation, ids } = self.settings();
@@ -156,230 +143,108 @@ impl Owner {
         waiter.reply.timer.enter(Stage::Queue);
         let snapshot = request.running_snapshot().filter(|it| self.unknown_since(*it).is_some());
         let Some(snapshot) = snapshot else {
-            self.submissions.push((request, waiter));
+            self.serial.submit((request, waiter));
             return self.lead();
         };
         let (owner, caller) = (self.clone(), waiter.caller);
-        self.deferred.push((request, waiter));
+        self.serial.defer((request, waiter));
         tokio::spawn(async move {
             owner.load_older_changes(snapshot).await;
-            let state = owner.state.lock();
-            let ready = owner.deferred.remove(|(request, waiter)| {
-                waiter.caller == caller && request.running_snapshot() == Some(snapshot)
-            });
-            ready.into_iter().for_each(|submission| owner.submissions.push(submission));
-            drop(state);
+            owner.tell(Input::Resume(caller, snapshot));
             owner.lead();
         });
     }
 
-    /// Turns away the request of a transaction that has ended, if it is still waiting for the layers.
-    pub(super) fn withdraw_deferred(&self, caller: Caller) {
-        if self.deferred.is_empty() {
-            return;
+    /// Gives the serial part an input, and acts on what it decides.
+    pub(super) fn tell(&self, input: Input) {
+        self.ask(input);
+    }
+
+    /// The same for an input that has an answer.
+    pub(super) fn ask<Q: Question>(&self, question: Q) -> Q::Answer {
+        let (answer, mut decided) = self.serial.apply(self, question);
+        if !decided.is_empty() {
+            let owner = self.this.upgrade().expect("an owner is used only through its `Arc`");
+            owner.wake(&mut decided);
+            deliver_all(&owner, decided);
         }
-        let state = self.state.lock();
-        let withdrawn = self.deferred.remove(|(_, waiter)| waiter.caller == caller);
-        drop(state);
-        withdrawn.into_iter().for_each(|(_, waiter)| waiter.reply.answer(Answer::Lost(AbortReason::NoTurn)));
+        answer
     }
 
     /// Judges and answers what has been submitted, unless another thread will.
     fn lead(self: &Arc<Self>) {
-        let (mut decided, mut judged) = (Decided::new(), 0);
-        let may_go_on =
-            |judged, decided: &Decided| judged == 0 || judged < MOST_FOR_A_LEADER && decided.has_time();
-        while let Some(leader) = self.submissions.lead() {
-            if !may_go_on(judged, &decided) {
+        let mut decided = Decided::new(now());
+        while let Some(leader) = self.serial.lead() {
+            if !decided.may_judge() {
                 drop(leader);
                 tokio::spawn(self.clone().lead_later(decided.throttle.clone()));
                 break;
             }
-            let mut state = self.state.lock();
-            while may_go_on(judged, &decided)
-                && let Some(submission) = self.submissions.pop()
-            {
-                self.judge(&mut state, submission, &mut decided);
-                judged += 1;
-            }
+            self.serial.judge(self, leader, &mut decided);
             // Waking the log writer takes as long as judging a request, so it must not keep the next leader out.
-            drop(leader);
-            self.unlock(state, &mut decided);
+            self.wake(&mut decided);
         }
         deliver_all(self, decided);
     }
 
     /// Sees to it that no submission stays behind, as one would if its leader panicked.
     pub(super) fn sweep_submissions(self: &Arc<Self>) {
-        if !self.submissions.is_empty() {
+        if self.serial.has_in_line(|_| true) {
             tokio::spawn(self.clone().lead_later(None));
         }
     }
 
     /// Goes on with the submissions that one leader has left. They wait for its `throttle` only if all have to wait anyway.
     async fn lead_later(self: Arc<Self>, throttle: Option<Arc<Throttle>>) {
-        let is_due =
-            |(_, waiter): &(_, Waiter)| waiter.reply.throttle.as_ref().is_none_or(|it| it.delay().is_none());
-        if let Some(throttle) = throttle.filter(|_| !self.submissions.has(is_due)) {
+        let is_due = |waiter: &Waiter| waiter.reply.throttle.as_ref().is_none_or(|it| it.delay().is_none());
+        if let Some(throttle) = throttle.filter(|_| !self.serial.has_in_line(is_due)) {
             throttle.wait().await;
         }
         self.lead();
     }
 
-    /// The state, for a message that must not overtake the request that its caller has sent before it.
-    ///
-    /// A caller has one request at a time. If it has sent more, all but the last are abandoned.
-    pub(super) fn state_after_request_of(self: &Arc<Self>, caller: Caller) -> StateGuard<'_> {
-        let mut state = self.state.lock();
-        let Some(submission) = self.submissions.remove(|(_, waiter)| waiter.caller == caller).pop() else {
-            return state;
-        };
-        let mut decided = Decided::new();
-        self.judge(&mut state, submission, &mut decided);
-        self.unlock(state, &mut decided);
-        deliver_all(self, decided);
-        self.state.lock()
-    }
-
-    /// The time counts for the request's own tenant, whoever's thread this is.
-    fn judge(
-        &self,
-        state: &mut State,
-        (request, mut waiter): (Request<Cargo>, Waiter),
-        decided: &mut Decided,
-    ) {
-        waiter.reply.timer.enter(Stage::Order);
-        let (throttle, writer) = (waiter.reply.throttle.clone(), waiter.caller.into());
-        measure(throttle.as_deref(), || self.accept(state, request, waiter));
-        decided.take_from(self, state);
-        if !state.sequencer.let_wait_if(writer, Waiter::park, now()) {
-            decided.take_from(self, state);
-        }
-    }
-
-    /// Gives the sequencer a request, unless this owner can't take it.
-    fn accept(&self, state: &mut State, request: Request<Cargo>, waiter: Waiter) {
-        if state.phase != Phase::Serving {
-            return waiter.reply.refuse(Refusal::NotOwner);
-        }
-        if state.is_closing
-            && matches!(
-                request,
-                Request::Begin(_) | Request::Lock(_) | Request::LockFor(_) | Request::PredicateLock(_)
-            )
-        {
-            return waiter.reply.refuse(moving());
-        }
-        // A tentative writer only reads, so far.
-        if state.lock_recovery.is_in_grace(now())
-            && !matches!(request, Request::Begin(WriterHints { tentative: true, .. }))
-        {
-            return waiter.reply.refuse(in_grace());
-        }
-        if matches!(&request, Request::Commit(_, cargo) if state.barred.contains(&cargo.id)) {
-            return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
-        }
-        // The settings may have changed while its pages were being read.
-        if let Request::Commit(proposal, _) = &request
-            && let Some(root) = self.first_lapsed(&proposal.rows)
-            && !state.sequencer.has_reservation(waiter.caller.into())
-        {
-            return waiter.reply.answer(Answer::Lost(AbortReason::ModeLapsed(root)));
-        }
-        state.kept.note_writer(waiter.reply.charge.as_ref());
-        if state.kept.is_overdrawn()
-            && !matches!(request, Request::Commit(..))
-            && !state.sequencer.has_reservation(waiter.caller.into())
-        {
-            return waiter.reply.refuse(Refusal::NoRoom);
-        }
-        if !state.sequencer.has_room_for(waiter.caller.into()) {
-            return waiter.reply.refuse(Refusal::Later("the database has too many writers at once".into()));
-        }
-        // The history moves on with each commit of a batch, and the log writer tells the sequencer of them all at once.
-        let snapshot = match &request {
-            Request::Commit(proposal, _) => Some(proposal.footprint.snapshot),
-            other => other.running_snapshot(),
-        };
-        if snapshot.max(waiter.seen) > Some(state.saved.version) {
-            self.follow_history(state);
-        }
-        self.cache_progress.note(waiter.caller, waiter.seen);
-        state.throttle.clone_from(&waiter.reply.throttle);
-        if matches!(request, Request::Begin(WriterHints { tentative: true, .. }))
-            && waiter.statement.is_some()
-        {
-            state.sequencer.note_prospect(waiter.caller.into(), now());
-        }
-        state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(self), now());
-    }
-
-    /// Tells the sequencer how far the history has come. Commits are appended to it without the lock, so a
-    /// client may already have seen more than the sequencer has.
-    pub(super) fn follow_history(&self, state: &mut State) {
-        let head = snapshot_of(&self.history.head());
-        if head.version > state.saved.version {
-            state.saved = head;
-            state.sequencer.saved(head.version, now());
-        }
-    }
-
-    /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
-    pub(super) fn proceed(self: &Arc<Self>, mut state: StateGuard<'_>) {
-        let mut decided = Decided::new();
-        decided.take_from(self, &mut state);
-        self.unlock(state, &mut decided);
-        deliver_all(self, decided);
-    }
-
-    /// Lets go of the lock, and wakes the tasks and the log writer if they have been left work.
-    fn unlock(self: &Arc<Self>, mut state: StateGuard<'_>, decided: &mut Decided) {
-        let mut urgency = std::mem::take(&mut decided.urgency);
-        if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
-            tokio::spawn(self.clone().catch_up(state.throttle.clone()));
-        }
-        let is_full = state.sequencer.is_full();
-        if is_full != self.is_full() {
-            self.is_full.store(is_full, Relaxed);
-        }
-        if state.sequencer.has_waiters() {
-            urgency = urgency.max(Urgency::Usual);
-            if !std::mem::replace(&mut state.is_ticking, true) {
-                self.cache_progress.start();
-                tokio::spawn(self.clone().keep_time());
-            }
-        }
-        let (needs_submitting, needs_hurrying) =
-            (state.unsaved.needs_submitting(), state.unsaved.needs_hurrying(urgency));
-        drop(state);
-        if needs_submitting {
+    /// Wakes the tasks and the log writer that have been left work.
+    fn wake(self: &Arc<Self>, decided: &mut Decided) {
+        let Wakes { log, hurry, catch_up, keep_time, store_lapses, remove_generation } =
+            std::mem::take(&mut decided.wakes);
+        if log {
             self.log.submit(self);
         }
-        if needs_hurrying {
+        if let Some(urgency) = hurry {
             self.log.hurry(urgency);
+        }
+        if catch_up {
+            tokio::spawn(self.clone().catch_up(decided.throttle.clone()));
+        }
+        if keep_time {
+            tokio::spawn(self.clone().keep_time());
+        }
+        if store_lapses {
+            let owner = self.clone();
+            tokio::spawn(async move {
+                owner.store_lapses().await;
+                owner.tell(Input::ResumeLog);
+            });
+        }
+        if remove_generation {
+            let owner = self.clone();
+            tokio::spawn(async move { owner.remove_lock_generation(Occasion::Idle).await });
         }
     }
 
     /// Goes on with the requests that a slice of time was too short for.
     async fn catch_up(self: Arc<Self>, throttle: Option<Arc<Throttle>>) {
         give_way(throttle.as_deref()).await;
-        let mut state = self.state.lock();
-        state.is_catching_up = false;
-        self.proceed(state);
+        self.tell(Input::CatchUp);
     }
 
     /// Lets leases run out, until nobody is waiting.
     async fn keep_time(self: Arc<Self>) {
         loop {
             tokio::time::sleep(TICK).await;
-            let mut state = self.state.lock();
-            if state.phase != Phase::Serving || !state.sequencer.has_waiters() {
-                state.is_ticking = false;
-                self.is_full.store(false, Relaxed);
-                return self.cache_progress.stop();
+            if !self.ask(Tick) {
+                return;
             }
-            state.sequencer.tick(now());
-            self.proceed(state);
         }
     }
 }

@@ -15,22 +15,18 @@
 //! One whose ids may have been used since it lapsed is not given back at all: see `lapses`.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagefold_format::{PageNo, Version};
+use pagefold_format::Version;
 use pagefold_history::IdLock;
 use pagefold_protocol::rows::PredicateLock;
-use pagefold_protocol::transaction::{AbortReason, Answer, HeldLock, LockName, SURELY_HELD};
+use pagefold_protocol::transaction::{HeldLock, LockName, SURELY_HELD};
 use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
-use super::delivery::MOST_LOADS;
-use super::holders::Holder;
-use super::lapses::id_lock;
-use super::turns::{InMemory, moving, now};
-use super::{Owner, Phase, State};
+use super::{Holder, Phase, Question, State, Visit, id_lock};
 use crate::caller::Caller;
+use crate::owner::turns::{InMemory, moving};
 
 /// A holder may be silent for as long across a failover as under one owner.
 const GRACE_PERIOD: Duration = RESERVATION_TIMEOUT;
@@ -56,6 +52,8 @@ pub struct LockRecovery {
     grace: Option<Grace>,
     /// Those who have been asked to describe their predicate locks.
     invited: HashMap<Caller, EarlierLock>,
+    /// Whether the status has yet to learn who those are.
+    has_changed_invitations: bool,
     last_use: Instant,
     /// A version that no holder's commit comes after. `None` until a tick has found that there are no holders.
     holders_done_by: Option<Version>,
@@ -120,6 +118,7 @@ impl LockRecovery {
             last_grant: Some(Grant { holder: None, version: head }),
             grace: generation.map(|_| Grace::new(now)),
             invited: HashMap::new(),
+            has_changed_invitations: false,
             last_use: now,
             holders_done_by: None,
             next_removal: now,
@@ -143,7 +142,7 @@ impl LockRecovery {
     }
 
     /// Leaves time to read a page for a claim, unless claims have had all of theirs.
-    fn extend_grace_for_claim(&mut self, now: Instant) {
+    pub fn extend_grace_for_claim(&mut self, now: Instant) {
         if self.is_in_grace(now)
             && let Some(grace) = &mut self.grace
         {
@@ -159,13 +158,18 @@ impl LockRecovery {
         self.last_grant.take_if(|grant| grant.holder == Some(caller));
     }
 
-    /// Whether a caller's request for a predicate lock describes one that it has from the last owner.
-    pub fn take_invitation(&mut self, caller: Caller) -> Option<EarlierLock> {
-        self.invited.remove(&caller)
+    pub fn note_stored(&mut self, generation: u64) {
+        self.generation = Some(generation);
+    }
+
+    /// Who has been invited, if that has changed since the last call.
+    pub fn changed_invitations(&mut self) -> Option<impl Iterator<Item = Caller>> {
+        std::mem::take(&mut self.has_changed_invitations).then(|| self.invited.keys().copied())
     }
 
     /// Of several claims by one caller, the weakest counts. Only its heartbeat knows how old its lock is.
     fn invite(&mut self, caller: Caller, claim: EarlierLock) {
+        self.has_changed_invitations = true;
         let known = self.invited.entry(caller).or_insert(claim);
         known.confirmed = known.confirmed.min(claim.confirmed);
     }
@@ -241,97 +245,205 @@ impl State {
     }
 }
 
-impl Owner {
-    /// Makes the reservation that a caller was granted at `version` reclaimable, and returns the name that it has if it
-    /// is the exclusive lock. `None` if it has been lost already.
-    pub(super) async fn name_lock(
-        &self,
-        caller: Caller,
-        version: Version,
-    ) -> Result<Option<LockName>, Refusal> {
-        let _alone = self.storing_generation.lock().await;
-        let known = {
-            let mut state = self.serving()?;
-            if !state.sequencer.has_reservation(caller.into()) {
-                return Ok(None);
-            }
-            let is_exclusive = !state.sequencer.validator().reservations.has_predicate_lock(caller.into());
-            state.lock_recovery.note_grant(is_exclusive.then_some(caller), version, now())
-        };
-        let generation = known.unwrap_or_else(|| fastrand::u64(1..));
-        if known.is_none() {
-            self.history.set_lock_generation(Some(generation)).await.map_err(|error| self.failed(error))?;
-            self.state.lock().lock_recovery.generation = Some(generation);
+/// Are all writers kept out for a holder who may yet come?
+pub struct IsInGrace;
+
+impl Question for IsInGrace {
+    type Answer = bool;
+
+    fn answer(self, visit: &mut Visit) -> bool {
+        visit.state.lock_recovery.is_in_grace(visit.now)
+    }
+}
+
+/// Does a caller's request for a predicate lock describe one that it has from the last owner?
+pub struct TakeInvitation(pub Caller);
+
+impl Question for TakeInvitation {
+    type Answer = Option<EarlierLock>;
+
+    fn answer(self, visit: &mut Visit) -> Option<EarlierLock> {
+        let recovery = &mut visit.state.lock_recovery;
+        recovery.has_changed_invitations = true;
+        recovery.invited.remove(&self.0)
+    }
+}
+
+/// Notes the reservation that a caller was granted at a version, so that it can be reclaimed. Under which generation?
+pub struct NoteGrant(pub Caller, pub Version);
+
+pub enum Naming {
+    /// The reservation has ended already.
+    Lost,
+    Under(u64),
+    /// A new generation has to be stored first.
+    Anew,
+}
+
+impl Question for NoteGrant {
+    type Answer = Result<Naming, Refusal>;
+
+    fn answer(self, visit: &mut Visit) -> Self::Answer {
+        let (Self(caller, version), state) = (self, visit.state.serving()?);
+        if !state.sequencer.has_reservation(caller.into()) {
+            return Ok(Naming::Lost);
         }
-        Ok(Some(LockName { generation, version }))
+        let is_exclusive = !state.sequencer.validator().reservations.has_predicate_lock(caller.into());
+        let known = state.lock_recovery.note_grant(is_exclusive.then_some(caller), version, visit.now);
+        Ok(known.map_or(Naming::Anew, Naming::Under))
     }
+}
 
-    /// Whether a caller has been asked to describe its predicate lock.
-    pub fn has_invited(&self, caller: Caller) -> bool {
-        self.state.lock().lock_recovery.invited.contains_key(&caller)
+/// May the generation be removed from the manifest? If so, the next reservation gets a new one.
+pub struct RetireGeneration(pub Occasion);
+
+#[derive(Clone, Copy)]
+pub enum Occasion {
+    Idle,
+    /// The owner has drained, and knows whether a holder may come to the next.
+    Leaving {
+        has_holder: bool,
+    },
+}
+
+impl Question for RetireGeneration {
+    type Answer = bool;
+
+    fn answer(self, Visit { state, owner, .. }: &mut Visit) -> bool {
+        let is_safe = match self.0 {
+            Occasion::Idle => state.grants_no_lock(),
+            Occasion::Leaving { has_holder } => !has_holder && state.phase == Phase::Draining,
+        };
+        if owner.history.lock_generation().is_none() || !is_safe || state.has_unstored_lapses() {
+            return false;
+        }
+        state.lock_recovery.generation = None;
+        true
     }
+}
 
-    /// Tells a holder whether it has its reservation, after giving it back if that is due. A large transaction that has none
-    /// claims its trees in this way.
-    pub(super) fn reclaim_lock(
-        self: &Arc<Self>,
-        caller: Caller,
-        claim: HeldLock,
-        holder: Holder,
-    ) -> Result<Answer, Refusal> {
-        let mut state = self.serving()?;
+/// Has a holder its reservation, once that has been given back if it is due? A large transaction that has none claims its
+/// trees in this way.
+pub struct Reclaim {
+    pub caller: Caller,
+    pub claim: HeldLock,
+    pub holder: Holder,
+}
+
+pub enum Reclaimed {
+    /// It is to describe its predicate lock.
+    Invited,
+    /// It has its predicate lock, but another claim may yet displace that.
+    Provisional,
+    Held,
+    NotHeld,
+}
+
+impl Question for Reclaim {
+    /// With whether anything has been given back.
+    type Answer = Result<(Reclaimed, bool), Refusal>;
+
+    fn answer(self, visit: &mut Visit) -> Self::Answer {
+        let (Self { caller, claim, holder }, now) = (self, visit.now);
+        visit.state.serving()?;
         let unconfirmed =
             if let HeldLock::Predicate { unconfirmed } = claim { Some(unconfirmed) } else { None };
-        let has_returned = self.give_back(&mut state, caller, &holder, claim)?;
-        let State { sequencer, lock_recovery, holders, .. } = &mut *state;
+        let has_returned = visit.give_back(caller, &holder, claim)?;
+        let State { sequencer, lock_recovery, holders, .. } = &mut *visit.state;
         let is_held = sequencer.has_reservation(caller.into());
         if !is_held
             && let Some(unconfirmed) = unconfirmed
-            && lock_recovery.is_in_grace(now())
+            && lock_recovery.is_in_grace(now)
             && lock_recovery.invited.len() < MOST_INVITED
         {
-            let confirmed = now().checked_sub(unconfirmed).ok_or_else(in_grace)?;
+            let confirmed = now.checked_sub(unconfirmed).ok_or_else(in_grace)?;
             lock_recovery.invite(caller, EarlierLock { confirmed });
-            return Ok(Answer::NotSaved(self.history.epoch()));
+            return Ok((Reclaimed::Invited, false));
         }
-        let may_be_displaced = is_held && unconfirmed.is_some() && lock_recovery.is_in_grace(now());
+        let outcome = match is_held {
+            true if unconfirmed.is_some() && lock_recovery.is_in_grace(now) => Reclaimed::Provisional,
+            true => Reclaimed::Held,
+            false => Reclaimed::NotHeld,
+        };
         if is_held {
             holders.note(caller, holder);
         }
         if claim == HeldLock::Nothing {
-            sequencer.claim_protection(caller.into(), now());
-            self.proceed(state);
-        } else if has_returned {
-            self.proceed(state);
-            tracing::info!(database = %self.ownership.listing.name, "a writer has reclaimed its lock");
+            sequencer.claim_protection(caller.into(), now);
         }
-        // This is also how a holder learns that its owner has been replaced.
-        self.lease.check()?;
-        if may_be_displaced { Err(in_grace()) } else { Ok(Answer::Reserved(is_held)) }
+        if claim == HeldLock::Nothing || has_returned {
+            visit.proceed();
+        }
+        Ok((outcome, has_returned))
     }
+}
 
+/// Gives a caller the predicate lock that it had from the last owner, if its statement is still valid.
+pub struct RestorePredicateLock<'a> {
+    pub caller: Caller,
+    pub claim: EarlierLock,
+    pub holder: Holder,
+    pub wanted: &'a PredicateLock,
+}
+
+impl Question for RestorePredicateLock<'_> {
+    type Answer = Result<Result<(), Rejection>, Refusal>;
+
+    fn answer(self, visit: &mut Visit) -> Self::Answer {
+        let state = visit.state.serving()?;
+        // Or a lock that has timed out in this grace period would be struck off after it has come back.
+        state.has_unstored_lapses();
+        let State { sequencer, lock_recovery, holders, lapses, .. } = &mut *state;
+        let is_in_grace = lock_recovery.is_in_grace(visit.now);
+        let Some(Grace { restored, .. }) = lock_recovery.grace.as_mut().filter(|_| is_in_grace) else {
+            return Ok(Err(Rejection::Unreservable));
+        };
+        restored.retain(|holder, _| sequencer.has_reservation(*holder));
+        loop {
+            match sequencer.restore_predicate_lock(
+                self.caller.into(),
+                self.wanted,
+                &InMemory(visit.owner),
+                visit.now,
+            ) {
+                Ok(()) => break,
+                Err(Rejection::Reserved(other))
+                    if restored
+                        .get(&other)
+                        .is_some_and(|(theirs, _)| *theirs + SURELY_HELD < self.claim.confirmed) =>
+                {
+                    restored.remove(&other).and_then(|(_, lock)| lock).inspect(|it| lapses.note_lapsed(*it));
+                    sequencer.end(other, None, visit.now);
+                }
+                Err(rejection) => return Ok(Err(rejection)),
+            }
+        }
+        let lock =
+            id_lock(self.caller.into(), &self.wanted.rows.max_rowids).inspect(|it| lapses.note_restored(*it));
+        restored.insert(self.caller.into(), (self.claim.confirmed, lock));
+        holders.note(self.caller, self.holder);
+        Ok(Ok(()))
+    }
+}
+
+impl Visit<'_> {
     /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
     /// whether there was either.
-    fn give_back(
-        &self,
-        state: &mut State,
-        caller: Caller,
-        holder: &Holder,
-        claim: HeldLock,
-    ) -> Result<bool, Refusal> {
-        let (State { sequencer, lock_recovery, holders, lapses, .. }, past) = (state, InMemory(self));
+    fn give_back(&mut self, caller: Caller, holder: &Holder, claim: HeldLock) -> Result<bool, Refusal> {
+        let (State { sequencer, lock_recovery, holders, lapses, .. }, past) =
+            (&mut *self.state, InMemory(self.owner));
         let is_own = |old| holders.process_of(old) == holder.process;
         if let Some(old) = lock_recovery.earlier_self(caller, claim, sequencer, is_own) {
-            sequencer.transfer_reservation(old, caller.into(), &past, now());
+            sequencer.transfer_reservation(old, caller.into(), &past, self.now);
             if let Some(Grace { restored, .. }) = &mut lock_recovery.grace
                 && let Some(confirmed) = restored.remove(&old)
             {
                 restored.insert(caller.into(), confirmed);
             }
         } else if let HeldLock::Exclusive(name) = claim
-            && lock_recovery.accepts(name, now())
+            && lock_recovery.accepts(name, self.now)
         {
-            sequencer.restore_lock(caller.into(), &past, now()).map_err(|_| moving())?;
+            sequencer.restore_lock(caller.into(), &past, self.now).map_err(|_| moving())?;
             lapses.forget_restored();
         } else {
             return Ok(false);
@@ -342,120 +454,28 @@ impl Owner {
         Ok(true)
     }
 
-    /// Lets the grace period run out, and starts to remove the generation if no reservation has been out for a while.
-    pub(super) fn tick_lock_recovery(self: &Arc<Self>, state: &mut State) {
+    /// Lets the grace period run out, and has the generation removed if no reservation has been out for a while.
+    pub(super) fn tick_lock_recovery(&mut self) {
+        let (state, now) = (&mut *self.state, self.now);
         // Its holders have been told to look for another owner, and may not come back before it is well again.
-        if self.lease.fitness().is_err() {
-            state.sequencer.excuse_holders(now());
-            state.lock_recovery.extend_grace(now());
+        if self.owner.lease.fitness().is_err() {
+            state.sequencer.excuse_holders(now);
+            state.lock_recovery.extend_grace(now);
         }
-        if state.lock_recovery.is_in_grace(now()) || state.sequencer.has_reservations() {
-            return state.lock_recovery.note_use(now());
+        if state.lock_recovery.is_in_grace(now) || state.sequencer.has_reservations() {
+            return state.lock_recovery.note_use(now);
         }
         state.lock_recovery.holders_done_by.get_or_insert(state.sequencer.validator().head());
         if !state.grants_no_lock() {
             return;
         }
         let LockRecovery { last_use, next_removal, .. } = &mut state.lock_recovery;
-        if now() >= (*last_use + IDLE_TIMEOUT).max(*next_removal) && self.history.lock_generation().is_some()
+        if now >= (*last_use + IDLE_TIMEOUT).max(*next_removal)
+            && self.owner.history.lock_generation().is_some()
         {
-            *next_removal = now() + REMOVAL_INTERVAL;
-            let owner = self.clone();
-            tokio::spawn(async move { owner.remove_lock_generation(State::grants_no_lock).await });
+            *next_removal = now + REMOVAL_INTERVAL;
+            self.decided.wakes.remove_generation = true;
         }
-    }
-
-    /// Spares the next owner its grace period, if `is_safe`. A failure costs only that time.
-    pub(super) async fn remove_lock_generation(&self, is_safe: impl FnOnce(&State) -> bool) {
-        // An owner with no grace period would not know that it has to record the earlier owners' locks as lapsed.
-        self.store_lapses().await;
-        let _alone = self.storing_generation.lock().await;
-        {
-            let mut state = self.state.lock();
-            if self.history.lock_generation().is_none() || !is_safe(&state) || state.has_unstored_lapses() {
-                return;
-            }
-            state.lock_recovery.generation = None;
-        }
-        let _ = self.history.set_lock_generation(None).await;
-    }
-}
-
-/// One caller's claim to a predicate lock from the last owner.
-pub struct Restoration<'a> {
-    pub owner: &'a Owner,
-    pub caller: Caller,
-    pub claim: EarlierLock,
-    pub holder: Holder,
-}
-
-impl Restoration<'_> {
-    /// Gives the lock back, if its statement is still valid.
-    pub async fn run(&self, mut wanted: Box<PredicateLock>) -> Result<Answer, Refusal> {
-        if self.may_reuse_ids(&wanted) {
-            return Ok(Answer::Lost(AbortReason::NoTurn));
-        }
-        // Nobody commits during the grace period.
-        let head = self.owner.history.head().version;
-        let load = async |page| {
-            // A claim that is refused comes again with each heartbeat, and then finds its pages in memory.
-            if self.owner.history.versions().cached(page, head).is_none() {
-                self.owner.state.lock().lock_recovery.extend_grace_for_claim(now());
-            }
-            self.owner.history.versions().read(page, head).await.map_err(|error| self.owner.failed(error))
-        };
-        // It has read no other page as a page, and this owner may not know what has changed since its snapshot.
-        if load(PageNo::FIRST).await?.is_some_and(|first| first.written <= wanted.snapshot) {
-            wanted.snapshot = head;
-        }
-        for _ in 0..MOST_LOADS {
-            match self.try_to_restore(&wanted)? {
-                Ok(()) => return Ok(Answer::PredicateLocked),
-                Err(Rejection::Missing(page)) => drop(load(page).await?),
-                Err(_) => break,
-            }
-        }
-        Ok(Answer::Lost(AbortReason::NoTurn))
-    }
-
-    /// Whether a claim's loose `AUTOINCREMENT` ids may have been another row's. All else is checked anew, but a row that
-    /// has been deleted leaves no trace.
-    fn may_reuse_ids(&self, wanted: &PredicateLock) -> bool {
-        let history = &self.owner.history;
-        history.head().version > wanted.snapshot
-            && id_lock(self.caller.into(), &wanted.rows.max_rowids)
-                .is_some_and(|lock| history.has_lapsed(lock))
-    }
-
-    fn try_to_restore(&self, wanted: &PredicateLock) -> Result<Result<(), Rejection>, Refusal> {
-        let mut state = self.owner.serving()?;
-        // Or a lock that has timed out in this grace period would be struck off after it has come back.
-        state.has_unstored_lapses();
-        let State { sequencer, lock_recovery, holders, lapses, .. } = &mut *state;
-        let is_in_grace = lock_recovery.is_in_grace(now());
-        let Some(Grace { restored, .. }) = lock_recovery.grace.as_mut().filter(|_| is_in_grace) else {
-            return Ok(Err(Rejection::Unreservable));
-        };
-        restored.retain(|holder, _| sequencer.has_reservation(*holder));
-        loop {
-            match sequencer.restore_predicate_lock(self.caller.into(), wanted, &InMemory(self.owner), now()) {
-                Ok(()) => break,
-                Err(Rejection::Reserved(other))
-                    if restored
-                        .get(&other)
-                        .is_some_and(|(theirs, _)| *theirs + SURELY_HELD < self.claim.confirmed) =>
-                {
-                    restored.remove(&other).and_then(|(_, lock)| lock).inspect(|it| lapses.note_lapsed(*it));
-                    sequencer.end(other, None, now());
-                }
-                Err(rejection) => return Ok(Err(rejection)),
-            }
-        }
-        let lock =
-            id_lock(self.caller.into(), &wanted.rows.max_rowids).inspect(|it| lapses.note_restored(*it));
-        restored.insert(self.caller.into(), (self.claim.confirmed, lock));
-        holders.note(self.caller, self.holder.clone());
-        Ok(Ok(()))
     }
 }
 
@@ -467,6 +487,7 @@ pub fn in_grace() -> Refusal {
 mod tests {
     use super::*;
     use crate::caller::PeerId;
+    use crate::owner::turns::now;
 
     const HEAD: Version = Version(5);
     const NAME: LockName = LockName { generation: 7, version: HEAD };

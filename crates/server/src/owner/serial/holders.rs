@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use pagefold_protocol::identity::ProcessId;
 use pagefold_sequencer::{Sequencer, WriterId};
 
-use super::turns::now;
 use crate::caller::Caller;
 use crate::reply::Reply;
 use crate::throttle::Throttle;
@@ -38,11 +38,11 @@ impl Holders {
     }
 
     /// Renews the reservations of those who may not be heard, and forgets those who have none.
-    pub fn excuse<T, C>(&mut self, sequencer: &mut Sequencer<T, C>) {
+    pub fn excuse<T, C>(&mut self, sequencer: &mut Sequencer<T, C>, now: Instant) {
         self.0.retain(|holder, _| sequencer.has_reservation(*holder));
         for (id, holder) in &self.0 {
             if holder.throttle.as_ref().is_some_and(|it| it.delay().is_some()) {
-                sequencer.renew(*id, now());
+                sequencer.renew(*id, now);
             }
         }
     }
@@ -56,6 +56,7 @@ mod tests {
     use pagefold_sequencer::{Past, RESERVATION_TIMEOUT, Request, Validator};
 
     use super::*;
+    use crate::owner::turns::now;
 
     struct Empty;
 
@@ -82,7 +83,7 @@ mod tests {
                 Holders([(holder, Holder { process: None, throttle: Some(throttle) })].into());
             for _ in 0..=RESERVATION_TIMEOUT.as_secs() {
                 tokio::time::sleep(Duration::from_secs(1)).await;
-                throttles.excuse(&mut sequencer);
+                throttles.excuse(&mut sequencer, now());
                 sequencer.tick(now());
             }
             assert_eq!(sequencer.has_reservation(holder), is_held_back);

@@ -4,16 +4,11 @@
 //! recorded, since all else about a statement is checked anew as it is reclaimed. Commits go on being ordered meanwhile, and
 //! wait only for the log.
 
-use std::sync::Arc;
-
 use pagefold_history::{IdLock, LapseRecord};
 use pagefold_protocol::rows::MaxRowid;
 use pagefold_sequencer::WriterId;
 
-use super::{Owner, State};
-
-/// Rather than list more of its own, an owner stops. The next one's record covers them all with its epoch.
-const MOST_LAPSED: usize = 512;
+use super::{Question, State, Visit};
 
 /// An owner's record, and how much of it is in the manifest.
 pub struct Lapses {
@@ -50,6 +45,10 @@ impl Lapses {
         self.record.forget_restored();
     }
 
+    pub fn note_stored(&mut self, changes: u64) {
+        self.stored = changes;
+    }
+
     pub fn note_lapsed(&mut self, lock: IdLock) {
         self.record.note_lapsed(lock);
         self.changes += 1;
@@ -68,42 +67,30 @@ impl State {
     }
 }
 
-impl Owner {
+impl Visit<'_> {
     /// Whether the commits that have been ordered must wait for the record. If so, the log writer is told again later.
-    pub(super) fn awaits_lapses(self: &Arc<Self>, state: &mut State) -> bool {
-        let must_wait = !state.unsaved.is_empty() && state.has_unstored_lapses();
-        if must_wait && !std::mem::replace(&mut state.lapses.is_awaited, true) {
-            let owner = self.clone();
-            tokio::spawn(async move {
-                owner.store_lapses().await;
-                let mut state = owner.state.lock();
-                state.lapses.is_awaited = false;
-                state.unsaved.note_taken();
-                owner.proceed(state);
-            });
-        }
+    pub(super) fn awaits_lapses(&mut self) -> bool {
+        let must_wait = !self.state.unsaved.is_empty() && self.state.has_unstored_lapses();
+        self.decided.wakes.store_lapses |=
+            must_wait && !std::mem::replace(&mut self.state.lapses.is_awaited, true);
         must_wait
     }
 
-    /// Stores the record, unless a grace period is still running. As with a commit, a failure is the end of the owner.
-    pub(super) async fn store_lapses(&self) {
-        let _alone = self.storing_generation.lock().await;
-        let (record, changes) = {
-            let mut state = self.state.lock();
-            if !state.has_unstored_lapses() || state.lock_recovery.has_grace() {
-                return;
-            }
-            (state.lapses.record.clone(), state.lapses.changes)
-        };
-        if record.count_lapsed() > MOST_LAPSED {
-            return self.stop();
-        }
-        match self.history.store_lapses(record).await {
-            Ok(()) => self.state.lock().lapses.stored = changes,
-            Err(error) => {
-                tracing::warn!(database = %self.ownership.listing.name, %error, "cannot store which locks have lapsed");
-                self.stop();
-            }
-        }
+    pub(super) fn resume_log(&mut self) {
+        self.state.lapses.is_awaited = false;
+        self.state.unsaved.note_taken();
+        self.proceed();
+    }
+}
+
+/// The record and its count of changes, if it is to be stored now. It is not while a grace period is still running.
+pub struct UnstoredLapses;
+
+impl Question for UnstoredLapses {
+    type Answer = Option<(LapseRecord, u64)>;
+
+    fn answer(self, Visit { state, .. }: &mut Visit) -> Self::Answer {
+        let is_due = state.has_unstored_lapses() && !state.lock_recovery.has_grace();
+        is_due.then(|| (state.lapses.record.clone(), state.lapses.changes))
     }
 }

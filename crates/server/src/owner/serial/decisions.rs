@@ -1,4 +1,4 @@
-//! What the sequencer's decisions mean for their requests. All of this is done under the owner's lock.
+//! What the sequencer's decisions mean for their requests.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,15 +9,15 @@ use pagefold_protocol::rows::{GrantedLocks, Needs};
 use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Want};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Position, Request};
 
-use super::delivery::Due;
-use super::holders::Holder;
-use super::turns::{InMemory, log_is_full, moving, now};
-use super::waiter::{Cargo, Waiter, WaitingStatement};
-use super::{Owner, State};
+use super::{Holder, State, Visit};
 use crate::authorization::allow_reservation;
 use crate::counters::DATABASE_LOCKS;
 use crate::limits::too_large;
 use crate::log::Urgency;
+use crate::owner::Owner;
+use crate::owner::delivery::Due;
+use crate::owner::turns::{InMemory, log_is_full, moving, now};
+use crate::owner::waiter::{Cargo, Waiter, WaitingStatement};
 use crate::reader::GrantedTurn;
 use crate::stages::Stage;
 use crate::throttle::{Throttle, measure};
@@ -25,18 +25,53 @@ use crate::throttle::{Throttle, measure};
 /// After this long at judging requests, a thread lets go of the lock and turns to other work.
 const SLICE: Duration = Duration::from_millis(10);
 
+/// Once a leader has judged this many requests, it answers them and leaves the next to another thread.
+const MOST_FOR_A_LEADER: usize = 8;
+
 /// What a thread has decided under the lock, and has yet to act on.
+#[must_use]
 pub struct Decided {
     began: Instant,
+    pub(super) judged: usize,
     pub due: Vec<(Waiter, Due)>,
-    /// That of the commits that it has ordered.
-    pub urgency: Urgency,
+    pub wakes: Wakes,
+    /// That of the commits that it has ordered, until that is in `wakes`.
+    urgency: Urgency,
     pub throttle: Option<Arc<Throttle>>,
 }
 
+/// Who has been left work. Each is named once, and not again until it has come for that work.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Wakes {
+    /// The log writer has commits to take.
+    pub log: bool,
+    /// They have become this urgent.
+    pub hurry: Option<Urgency>,
+    /// [`Input::CatchUp`](super::Input::CatchUp) is due after a break.
+    pub catch_up: bool,
+    /// Writers wait, so [`Tick`](super::questions::Tick) is due every few milliseconds.
+    pub keep_time: bool,
+    /// The record of lapses is to be stored, and then [`Input::ResumeLog`](super::Input::ResumeLog) is due.
+    pub store_lapses: bool,
+    /// No reservation has been out for a while.
+    pub remove_generation: bool,
+}
+
 impl Decided {
-    pub fn new() -> Self {
-        Self { began: now(), due: Vec::new(), urgency: Urgency::Low, throttle: None }
+    pub fn new(began: Instant) -> Self {
+        Self {
+            began,
+            judged: 0,
+            due: Vec::new(),
+            wakes: Wakes::default(),
+            urgency: Urgency::Low,
+            throttle: None,
+        }
+    }
+
+    /// Whether there is nothing to act on.
+    pub fn is_empty(&self) -> bool {
+        self.due.is_empty() && self.wakes == Wakes::default()
     }
 
     /// Whether the thread may go on with this database.
@@ -44,8 +79,13 @@ impl Decided {
         now() < self.began + SLICE && self.throttle.as_ref().is_none_or(|it| it.delay().is_none())
     }
 
+    /// Whether it may take another request from the line.
+    pub fn may_judge(&self) -> bool {
+        self.judged == 0 || self.judged < MOST_FOR_A_LEADER && self.has_time()
+    }
+
     /// Takes the sequencer's decisions, for as long as there is time.
-    pub fn take_from(&mut self, owner: &Owner, state: &mut State) {
+    pub(super) fn take_from(&mut self, owner: &Owner, state: &mut State) {
         let now = now();
         self.throttle.clone_from(&state.throttle);
         while let Some((waiter, decision)) = measure(self.throttle.as_deref(), || {
@@ -75,6 +115,35 @@ impl Decided {
     }
 }
 
+impl Visit<'_> {
+    /// Takes all that the sequencer has decided. Every change that can end a wait is followed by this.
+    pub(super) fn proceed(&mut self) {
+        self.decided.take_from(self.owner, self.state);
+        self.note_wakes();
+    }
+
+    /// Notes which tasks have been left work, and whether the log writer has.
+    pub(super) fn note_wakes(&mut self) {
+        let (state, Decided { wakes, urgency, throttle, .. }) = (&mut *self.state, &mut *self.decided);
+        let mut urgency = std::mem::take(urgency);
+        if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
+            wakes.catch_up = true;
+            throttle.clone_from(&state.throttle);
+        }
+        if state.sequencer.has_waiters() {
+            urgency = urgency.max(Urgency::Usual);
+            if !std::mem::replace(&mut state.is_ticking, true) {
+                self.owner.cache_progress.start();
+                wakes.keep_time = true;
+            }
+        }
+        wakes.log |= state.unsaved.needs_submitting();
+        if state.unsaved.needs_hurrying(urgency) {
+            wakes.hurry = Some(urgency);
+        }
+    }
+}
+
 /// What it takes to act on one decision.
 struct Decider<'a> {
     owner: &'a Owner,
@@ -95,7 +164,7 @@ impl Decider<'_> {
                     self.hurry(Urgency::Usual);
                 }
                 self.owner.first_expiry.add(waiter.reply.expiry);
-                self.state.enqueue(&self.owner.history, effects, cargo, waiter);
+                self.state.enqueue(self.owner, effects, cargo, waiter);
                 return None;
             }
             Decision::Begin(lock_hints) => return self.begin(lock_hints, waiter),
