@@ -48,3 +48,26 @@ snapshot. That rule rests on argument alone.
 
 The real client, which blocks on sockets: small stand-ins speak the protocol. Their pages are not b-trees, so merging
 and renumbering are left to the serial replay, and they stage nothing.
+
+## Writers that take turns
+
+Until the sequencer was given [one way in](one-way-in.md), no simulated client had locked, taken an id or staged, and all sent forms of commit that real clients no longer do.
+Now every commit is a `CommitBy`, each link keeps its messages in order, and each server has a stopwatch that runs in virtual time. A second workload (`simulation/turns.rs`) adds the exclusive lock, predicate locks,
+their conversion and reclaiming, range and page locks, exact and loose ids, staged commits, `GiveUp`, and commits that expire within 60 ms.
+
+The plain workload stays a test of its own. A reservation gives the next owner a grace period of 3 s, which would keep clients away from the first moments of a takeover.
+
+| promise | check |
+| --- | --- |
+| exclusion | No commit that touches what is reserved is acknowledged until its holder lets go, or `SURELY_HELD` after it last asked. |
+| no silent loss | Within that time the reservation is not gone, and the holder's commit meets no conflict. |
+| ids | Each saved row is in its table in the end, and no other is. Exact ids have no gap and rise with the versions. One owner issues no loose id twice. |
+| all or nothing | The client commits though a batch was lost. Every read of every page is held against the saved commits, as before. |
+| expiry | A snapshot that is asked for after a commit's expiry has that commit, if any ever does. |
+| one version | When a snapshot moves, all that was read is checked again at the new version. |
+| progress | After the faults, each client makes twelve more transactions, and no request may wait 1.4 s. Timeouts and repeats would otherwise hide a writer that was never woken. |
+
+It found no bug in the servers. Its two failures were wrong guesses about clients:
+
+- **"A holder's commit never loses."** In 4 of 200 seeds a reclaimed predicate lock's commit got `SnapshotTooOld` from a new owner. The real client then converts its lock and commits pages. The simulated one now does too, and any other reason still fails the seed.
+- In 2 of 1,000 seeds a client staged for ever on a snapshot that had been collected. It now gives up, and the check that the snapshot was old enough applies.
