@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use pagefold_format::{PageNo, PageSet, Timestamp};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::conditions::Conditions;
-use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES};
+use pagefold_protocol::rows::MOST_RANGES;
 use pagefold_protocol::stopwatch::Dated;
 use pagefold_protocol::transaction::{
     AbortReason, Answer, Batch, Changes, Commit, Fetched, Request, Snapshot,
@@ -25,6 +25,9 @@ use crate::busy::WaitForRoom;
 use crate::net::{Deadline, Outcome, Retry};
 use crate::unsettled::Sent;
 use crate::{At, BusyHandler, Error, Voucher, cache};
+
+/// The holder of a predicate lock saves more bytes of changes than this as pages.
+const MOST_UNCONVERTED_BYTES: usize = 512 << 10;
 
 /// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
 const CUT_OFF_PART_BYTES: u64 = 4 << 20;
@@ -120,7 +123,7 @@ impl TransactionContext<'_> {
     ) -> Result<Option<Saved>, Error> {
         self.session.remote.note_commit();
         let fits =
-            plan.rows().changes.len() <= MOST_RANGES && plan.rows().changed_bytes() <= MOST_CHANGED_BYTES;
+            plan.rows().changes.len() <= MOST_RANGES && plan.rows().changed_bytes() <= MOST_UNCONVERTED_BYTES;
         let mut refusal = match fits.then(|| self.deliver(transaction, plan, busy_handler)) {
             Some(Err(conflict @ Error::Conflict { .. })) => conflict,
             Some(outcome) => return outcome,
