@@ -73,6 +73,23 @@ Whichever comes second can tell, since the pack store is then ahead of its commi
 
 5645dc8 noted no place of its packs, so a copy of both of its stores looks like a copy of one. That stays a refusal, whose text now says to run `recover` in that case too.
 
+## Deletion can wait
+
+The copy can't be told, but the loss is not needed. A copy that only commits and collects leaves every version of the window, and `recover` brings those back. Only two commands delete inside the window:
+`drop --forever`, and a shorter `retention`.
+
+| option | verdict |
+| --- | --- |
+| Every deletion of a pack waits some days. | Erasure would take that much longer for everyone, and a full disk could not be freed. |
+| It waits after each start of a whole cluster. | A purge must succeed after an ordinary restart. |
+| **Those two are refused while no server's disk is known to the cluster.** | Chosen (`newcomers.rs`). A plain `drop` works, so the packs wait for a window. |
+
+A disk becomes known if it is the first, if its server runs beside a known one, or by `--forget-stopped-servers`, which already was the operator's word that the earlier servers will not return.
+We had set the unknown `--data` aside because a pool that replaces a lost rack has it too. That mattered when the server was to stop. Now such a pool serves at once, and needs one word before it erases.
+
+**The assumption: one commit store is never started twice.** A copy on cloned disks, or on the original's own servers, reads the very bytes of a restart, and a fencing token would be copied with them. So it may delete, as may any copy that runs for longer than the window.
+The same goes for `server/copy_under_same_urls_takes_address`: its client has seen nothing that the copy lacks, so nothing that either knows differs from a restart. A copy of PostgreSQL takes such a commit too.
+
 ## An independent check
 
 This was by reading.

@@ -10,4 +10,4 @@
 
 **Test.** `operator/late_cancel_undoes_later_retirement`.
 
-**What is left.** A request that a server first reads after its pause is taken for new. A count that the command sends would cover that, and was not built for lack of time. One attempt to show it, by pausing the server first, lost nothing.
+**Later.** A request that a server first read after its pause was taken for new. The command now [sends a count](../purges-that-know.md#a-cancel-that-comes-late).

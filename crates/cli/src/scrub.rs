@@ -3,6 +3,7 @@
 //! `VACUUM` would do that too, but it sorts an index again that has a collation, and so needs the application's own code.
 
 pub mod dividers;
+pub mod kept_keys;
 mod modules;
 
 use std::fs::File;

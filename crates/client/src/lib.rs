@@ -63,6 +63,7 @@ pub use settings::{SCHEME, Settings, TLS_SCHEME};
 pub use standard_streams::fill_standard_streams;
 pub use statement_prefetch::Statements;
 pub use stats::Stats;
+pub use storage::Purged;
 pub use voucher::{Voucher, VoucherKeeper};
 
 pub use write_predictor::Purpose;

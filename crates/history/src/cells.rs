@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layer::{Checker, Layer};
 use crate::manifest::Manifest;
+use crate::put_notes::PutNotes;
 use crate::rewrite::Wanted;
 use crate::{Error, History};
 
@@ -251,7 +252,9 @@ impl History {
                     content => content?,
                 };
                 checker.as_ref().map_or(Ok(()), |checker| checker.check(pack, &content))?;
-                Ok::<_, Error>(packs.put(&id.pack_name(pack), content).await?)
+                let packs = packs.clone();
+                let put = async move { packs.put(&id.pack_name(pack), content).await };
+                PutNotes::around(PutNotes::of(self), put).await
             }
             .boxed()
         };

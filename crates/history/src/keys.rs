@@ -104,6 +104,15 @@ impl Keys {
         format!("db/{}/next/", self.id).into()..format!("db/{}/next0", self.id).into()
     }
 
+    /// The key that says since when a put may be on its way to the pack store.
+    pub fn put_note(&self, number: u64) -> Bytes {
+        format!("db/{}/put/{number:016x}", self.id).into()
+    }
+
+    pub fn put_notes(&self) -> Range<Bytes> {
+        format!("db/{}/put/", self.id).into()..format!("db/{}/put0", self.id).into()
+    }
+
     pub fn owned_in(&self, epoch: Epoch) -> Guard {
         Guard { key: self.fence.clone(), value: Some(encode(&Fence::Owned(epoch))) }
     }

@@ -103,6 +103,7 @@ impl Archive {
                 Op::Delete(only(&keys.unstored())),
                 Op::Delete(keys.log_from(Version(0))),
                 Op::Delete(keys.announcements()),
+                Op::Delete(keys.put_notes()),
             ];
             let mut guards = vec![Guard { key: keys.fence.clone(), value: fence.clone() }];
             guards.extend(unchanged);

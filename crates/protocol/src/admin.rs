@@ -100,13 +100,16 @@ pub enum Cluster {
     Present,
     /// Logs that a database of this name is about to be made as a copy, so that it is unfinished for as long as it is empty.
     AnnounceCopy(Name),
+    /// Asks for the names of the pack stores, with no secret in them.
+    PackStores,
 }
 
 impl Cluster {
-    /// Whether it may change a name, and so is sent as a [`Request::Counted`](crate::Request::Counted).
+    /// Whether it may change a name or undo a retirement, and so is sent as a [`Request::Counted`](crate::Request::Counted).
     pub fn needs_count(&self) -> bool {
         use recovery::Dropped::{Forget, Purge, Undo};
         matches!(self, Self::Open { create: true, .. } | Self::Dropped(Undo { .. } | Purge(_) | Forget(_)))
+            || matches!(self, Self::Retire(crate::storage::Retirement::Reopen(_)))
     }
 }
 
@@ -267,6 +270,8 @@ pub enum Answer {
     Region(crate::region::Answer),
     /// For `Present`.
     Present(Present),
+    /// For a purge that has done all that it can, with the reasons why that may not be all.
+    Unfinished(crate::storage::Report, Vec<String>),
 }
 
 /// What time it is in a cluster.

@@ -43,7 +43,9 @@ impl<T: Borrow<transaction::Request>> Request<T> {
     /// The oldest version whose servers understand this. An older one would close the connection.
     pub fn since(&self) -> ProtocolVersion {
         match self {
-            Self::Manage(_, Manage::TrustDates(..)) => ProtocolVersion::V7,
+            Self::Manage(_, Manage::TrustDates(..)) | Self::Cluster(crate::admin::Cluster::PackStores) => {
+                ProtocolVersion::V7
+            }
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
             Self::Counted(_, change) => change.uncounted::<T>().since(),
             _ => ProtocolVersion::OLDEST,
@@ -92,7 +94,10 @@ impl Setting {
 impl Answer {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
-        ProtocolVersion::OLDEST
+        match self {
+            Self::Admin(crate::admin::Answer::Unfinished(..)) => ProtocolVersion::V7,
+            _ => ProtocolVersion::OLDEST,
+        }
     }
 }
 

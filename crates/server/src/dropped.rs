@@ -20,6 +20,7 @@ use crate::authorization::{Requester, allow};
 use crate::counts::{Counting, Mandate};
 use crate::groups::Group;
 use crate::keys::Key;
+use crate::newcomers::Newcomer;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipRecord, OwnershipState};
@@ -118,6 +119,11 @@ impl Node {
             }
             recovery::Dropped::Purge(database) => {
                 let (group, ownership) = find(database).await?;
+                if let OwnershipState::Discarding(_) | OwnershipState::Discarded(_) = ownership.state {
+                    Newcomer::new(&self.groups, &self.heartbeat.cache)
+                        .allow_deletion(&ownership.listing)
+                        .await?;
+                }
                 // The record was read first, so what is purged is a drop from before the mandate ended.
                 take_mandate(&ownership.listing.name).await?.spend().await?;
                 let (detail, purge) = (format!("id {database}, for good"), self.purge(&group, &ownership));

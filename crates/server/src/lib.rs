@@ -36,6 +36,7 @@ mod members;
 mod monitor;
 mod names;
 mod net;
+mod newcomers;
 mod node;
 mod overload;
 mod owner;

@@ -23,6 +23,7 @@ use crate::groups::Group;
 use crate::inquiry::{self, entry};
 use crate::keys::Key;
 use crate::limits::Limits;
+use crate::newcomers::Newcomer;
 use crate::node::Node;
 use crate::owner::{Owner, locate};
 use crate::ownership::{OwnershipState, label};
@@ -99,8 +100,15 @@ impl Node {
                 admin::Answer::Described("has no copies of deleted packs".into())
             }
             Cluster::Retire(step) => {
-                crate::retirement::take_step(&self.archive, &self.groups, grant, step).await?;
+                crate::retirement::take_step(&self.archive, &self.groups, grant, step, requester.counting)
+                    .await?;
                 admin::Answer::Described("has taken that step".into())
+            }
+            Cluster::PackStores if !grant.databases.is_everything() => {
+                return Err(denied("naming the pack stores needs a token for all databases, *"));
+            }
+            Cluster::PackStores => {
+                admin::Answer::Described(self.marked.get().map(|it| it.names()).unwrap_or_default())
             }
             Cluster::Present => admin::Answer::Present(admin::Present {
                 copied_through: self.region.copied_through().await?,
@@ -226,6 +234,7 @@ impl Node {
             Manage::Activity => admin::Answer::Activity(vec![owner.activity().await]).into(),
             Manage::Log { from, limit } => admin::Answer::Log(log(sight, from, limit).await?).into(),
             Manage::Drop => {
+                Newcomer::new(&self.groups, &self.heartbeat.cache).allow_deletion(listing).await?;
                 self.give_up(owner, OwnershipState::Dropping).await?;
                 self.finish_drop(listing).await.map_err(|_| Refusal::Abandoned)?;
                 Answer::Done
@@ -293,6 +302,9 @@ impl Node {
                 history.verify_indexes().await.map(|()| Answer::Done).map_err(refusal::of)?
             }
             Manage::Retain(window) => {
+                if window < history.retention() {
+                    Newcomer::new(&self.groups, &self.heartbeat.cache).allow_deletion(listing).await?;
+                }
                 history.set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
             }
             Manage::TrustDates(from, to) => {
@@ -314,8 +326,7 @@ impl Node {
             Manage::Move(server) => self.handovers.move_to(owner, &server).await.map(|()| Answer::Done)?,
             Manage::Unassign => self.handovers.assign(owner, None).await.map(|()| Answer::Done)?,
             Manage::Storage(request) => {
-                admin::Answer::Storage(self.answer_for_storage(&requester.grant, owner, request).await?)
-                    .into()
+                self.answer_for_storage(&requester.grant, owner, request).await?.into()
             }
             Manage::Collect(time) => {
                 history.vouch_for(time);

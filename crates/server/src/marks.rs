@@ -85,6 +85,11 @@ pub struct Marked {
 }
 
 impl Marked {
+    /// The pack stores' names, unless they are inside this server's folder or its supervisors' own.
+    pub fn names(&self) -> String {
+        self.sole_use.as_ref().map(|it| it.names().join(", ")).unwrap_or_default()
+    }
+
     pub fn new(
         store: Arc<dyn PackStore>,
         groups: Arc<Groups>,
@@ -709,6 +714,10 @@ impl PackStore for Marked {
 
     async fn successors(&self, group: u16) -> Result<Vec<u16>, PackError> {
         self.store.successors(group).await
+    }
+
+    fn may_put_late(&self) -> bool {
+        self.store.may_put_late()
     }
 
     fn may_be_unmounted(&self) -> bool {

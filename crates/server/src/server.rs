@@ -114,6 +114,7 @@ impl Server {
         // The supervisors' own Ceph may be founded anew.
         let may_be_wrong = supervisor.is_none() || config.packs_are_given || packs.may_be_unmounted();
         let may_be_shared = config.places.folder_id.is_some() || !home.records.is_exclusive();
+        let disk = config.places.disk.clone();
         let sole_use = may_be_shared
             .then(|| Arc::new(SoleUse::new(address.clone(), config.places, groups.first(), home.number)));
         let marked =
@@ -122,6 +123,7 @@ impl Server {
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
         *node.heartbeat.gauge.lock() = gauge::of_this_process(node.supervisor.is_some(), None);
+        disk.into_iter().for_each(|name| node.heartbeat.cache.name_disk(&name));
         _ = node.members.security.set(config.security.clone());
         node.actions.allowances.set_limits(config.security.limits);
         node.clocks.compare().await;

@@ -137,6 +137,10 @@ pub async fn has(store: &dyn PackStore, name: &str) -> Result<bool, PackError> {
 }
 
 impl SoleUse {
+    pub fn names(&self) -> &[String] {
+        &self.places.shown
+    }
+
     pub fn new(address: String, places: Places, first: Arc<Group>, home: u16) -> Self {
         let question = Question { position: members::position(&address), nonce: fastrand::u64(..) };
         Self {

@@ -1,20 +1,23 @@
 //! The requests about where a database's history is stored: `gc --purge`, `move --cell` and their part of `info`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Error, History};
+use pagefold_history::{Error, History, purge_and_explain};
 use pagefold_protocol::Refusal;
+use pagefold_protocol::admin::Answer;
 use pagefold_protocol::storage::{Copies, Forget, Report, Request};
 
 use crate::authorization::{allow, denied};
 use crate::manage::let_brief_pins_lapse;
+use crate::newcomers::Newcomer;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::refusal;
+use crate::retirement::delete_late_copies;
 use crate::sight::Sight;
 
 const MANIFESTS_AT_ONCE: usize = 32;
@@ -25,18 +28,22 @@ impl Node {
         grant: &Grant,
         owner: &Owner,
         request: Request,
-    ) -> Result<Report, Refusal> {
-        let history = owner.history();
+    ) -> Result<Answer, Refusal> {
+        let (history, mut delays) = (owner.history(), Vec::new());
         match request {
             Request::Describe => {}
             Request::ForgetStoppedServers if !grant.databases.is_everything() => {
                 return Err(denied("forgetting servers needs a token for all databases, *"));
             }
-            Request::ForgetStoppedServers => self.forget_stopped_servers().await?,
+            Request::ForgetStoppedServers => {
+                self.forget_stopped_servers().await?;
+                Newcomer::new(&self.groups, &self.heartbeat.cache).accept().await?;
+            }
             Request::Purge(time) | Request::PurgeRelative(time) => {
                 history.vouch_for(time);
                 let_brief_pins_lapse(owner).await;
-                history.purge().await.map_err(refusal::of)?;
+                delays =
+                    Box::pin(purge_and_explain(history, || history.purge())).await.map_err(refusal::of)?;
             }
             // A tenant must not be able to put its data where it harms others.
             Request::MoveToCell(_) if !grant.databases.is_everything() => {
@@ -56,27 +63,42 @@ impl Node {
             copies = Some(Copies { homes: storage.homes, servers, ..Copies::default() });
         }
         if let (Request::Purge(time), Some(copies)) = (request, &mut copies) {
-            Box::pin(self.see_to_relatives(grant, owner, time, copies)).await?;
+            delays.extend(Box::pin(self.see_to_relatives(grant, owner, time, copies)).await?);
         }
-        Ok(Report {
+        if let Some(copies) = &copies {
+            let cell_of =
+                |home: &DatabaseId| self.archive.pack_store().cell_of_group(self.groups.number_of(*home));
+            let mut cells = BTreeSet::from_iter(copies.homes.iter().map(cell_of));
+            cells.extend(storage.cells.keys());
+            for cell in cells {
+                let swept = Box::pin(delete_late_copies(&self.archive, cell)).await;
+                delays.extend(swept.err().map(|error| {
+                    tracing::warn!(%error, "could not look for the copies of a cancelled retirement");
+                    format!("a cancelled retirement of cell {cell} may have left copies in a store that fails; purge again once that answers")
+                }));
+            }
+        }
+        let report = Report {
             oldest_bytes: Some(storage.oldest.1).filter(|_| sight.first() <= storage.oldest.0),
             pinned_versions: storage.pinned_versions as u32,
             zeroes: owner.zeroes(),
             cell: history.cell() as u16,
             cells: storage.cells.into_iter().map(|(cell, bytes)| (cell as u16, bytes)).collect(),
             copies,
-        })
+        };
+        Ok(if delays.is_empty() { Answer::Storage(report) } else { Answer::Unfinished(report, delays) })
     }
 
     /// Lists the relatives that the caller can purge by name, and purges those that are dropped. Fails if another needs it.
+    /// Returns what delays those purges.
     async fn see_to_relatives(
         &self,
         grant: &Grant,
         owner: &Owner,
         time: Timestamp,
         copies: &mut Copies,
-    ) -> Result<(), Refusal> {
-        let history = owner.history();
+    ) -> Result<Vec<String>, Refusal> {
+        let (history, mut delays) = (owner.history(), Vec::new());
         let (own_homes, mut out_of_reach) = (self.homes_in_scope(grant, history, &copies.homes).await?, 0);
         for (id, mut homes) in self.relatives_of(owner).await? {
             let Some(ownership) = OwnershipRecord::of(&self.groups, id).await? else {
@@ -100,7 +122,8 @@ impl Node {
                 match is_named {
                     true => out_of_reach += 1,
                     false => {
-                        self.purge_dropped(ownership, is_covered.then_some(time)).await?;
+                        let theirs = self.purge_dropped(ownership, is_covered.then_some(time)).await?;
+                        delays.extend(theirs.iter().map(|why| format!("in a dropped fork, {why}")));
                         homes.retain(|home| !copies.homes.contains(home));
                         copies.homes.extend(homes);
                     }
@@ -112,7 +135,8 @@ impl Node {
                 "forks outside the token's scope ({out_of_reach}) keep its old packs; purge with a token that covers them"
             )));
         }
-        self.archive.forget_deleted_packs(Some(&copies.homes)).await.map_err(refusal::of)
+        self.archive.forget_deleted_packs(Some(&copies.homes)).await.map_err(refusal::of)?;
+        Ok(delays)
     }
 
     /// Each with the homes of any copies that it has of this database's packs.
@@ -159,7 +183,7 @@ impl Node {
         &self,
         ownership: OwnershipRecord,
         time: Option<Timestamp>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Vec<String>, Refusal> {
         let changing = || Refusal::Later("a fork is being made, recovered, purged or brought back".into());
         let (id, group) = (ownership.listing.id, self.groups.of(ownership.listing.id).await?);
         let ownership = self.settle_drop(&group, ownership).await?;
@@ -175,7 +199,7 @@ impl Node {
             return Err(changing());
         }
         time.into_iter().for_each(|time| history.vouch_for(time));
-        history.purge_dropped().await.map_err(failed)
+        Box::pin(purge_and_explain(&history, || history.purge_dropped())).await.map_err(failed)
     }
 
     pub async fn forget_deleted(

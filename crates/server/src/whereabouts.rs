@@ -20,10 +20,14 @@ pub struct Places {
     pub folder: Vec<String>,
     /// Names for each pack store, with no secret in them.
     pub packs: Vec<String>,
+    /// One of those for each, which an operator knows it by.
+    pub shown: Vec<String>,
     /// A name for the folder and the pack stores together, if they are on one file system. Only that, or a snapshot of it, has it.
     pub together: Vec<String>,
     /// Whether the folder has the packs inside after all, so that they have gone wherever it has.
     pub holds_packs: bool,
+    /// For a server on etcd: what tells its own folder from a new one, and from a copy of its files.
+    pub disk: Option<String>,
 }
 
 /// A group's records of a store's names, and this server's names for it. Each part of a server has records of its own, which it

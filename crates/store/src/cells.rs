@@ -315,6 +315,10 @@ impl PackStore for Cells {
         Ok(self.cells[cell].store()?.get_range(name, 0..1).await.is_err())
     }
 
+    fn may_put_late(&self) -> bool {
+        self.cells.iter().any(|cell| cell.location.starts_with("s3:"))
+    }
+
     fn may_be_unmounted(&self) -> bool {
         self.cells.iter().any(|cell| !cell.location.starts_with("s3:"))
     }

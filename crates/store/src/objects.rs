@@ -42,6 +42,7 @@ pub struct Objects {
     expiry: s3::Expiry,
     gauge: Gauge,
     rados: Option<Rados>,
+    is_s3: bool,
 }
 
 impl Objects {
@@ -87,6 +88,7 @@ impl Objects {
             near_the_end: Default::default(),
             expiry: Default::default(),
             rados: None,
+            is_s3: false,
             gauge: Gauge::default(),
         })
     }
@@ -99,6 +101,7 @@ impl Objects {
             near_the_end: Default::default(),
             expiry: Default::default(),
             rados: None,
+            is_s3: false,
             gauge: Gauge::default(),
         }
     }
@@ -118,6 +121,7 @@ impl Objects {
             near_the_end: Default::default(),
             expiry,
             rados: s3::own_setting(url, s3::RADOS).map(Rados::new),
+            is_s3: true,
             gauge: Gauge::default(),
         })
     }
@@ -238,6 +242,10 @@ impl PackStore for Objects {
             }
             None => self.gauge.measure(self).await,
         }
+    }
+
+    fn may_put_late(&self) -> bool {
+        self.is_s3
     }
 
     fn may_be_unmounted(&self) -> bool {

@@ -95,6 +95,11 @@ pub trait PackStore: Send + Sync + 'static {
         false
     }
 
+    /// Whether it may carry out a put after the call has ended, or after this process has. See [`crate::watch_puts`].
+    fn may_put_late(&self) -> bool {
+        false
+    }
+
     /// The space in a commit group's cell, if that is known. It answers at once, perhaps with what it last heard.
     fn space(&self, _group: u16) -> Option<Space> {
         None

@@ -8,7 +8,7 @@ import threading
 import time
 import urllib.parse
 
-from lib import CONTROL, etcd, give_up, kill_tree, must, serve, spawn, verdict, write
+from lib import CONTROL, etcd, give_up, kill_tree, must, pf, serve, spawn, stop, verdict, write
 
 objects = {}
 
@@ -73,15 +73,37 @@ is_putting, may_end, SECRET = threading.Event(), threading.Event(), os.urandom(2
 
 
 def delay(key):
+    if not is_armed:
+        return 0.3
     if "/1-" in key and key.endswith(".pack"):
         is_putting.set()
         may_end.wait()
     return 0
 
 
+is_armed = False
 stores = serve_cells(1)
 server = serve("server", "127.0.0.1:0", *stores)
 url = server.url
+# Clean moves and restarts in the middle of puts leave nothing in doubt.
+other = serve("other", "127.0.0.1:0", *stores)
+for step in range(6):
+    write(url, "busy", "CREATE TABLE IF NOT EXISTS t(v)", "INSERT INTO t VALUES (randomblob(300000))")
+    must(url, "move", "busy", other.address)
+    folding = spawn(url, "gc", "busy")
+    time.sleep(0.1 + 0.1 * step)
+    if step % 2:
+        must(url, "move", "busy", server.address)
+    else:
+        stop(other)
+        other = serve("other", other.address, *stores)
+    folding.wait()
+    purge = pf(url, "gc", "busy", "--purge")
+    purge.returncode == 0 or verdict(True, f"a purge after a clean step has failed: {purge.stderr}")
+stop(other)
+must(url, "gc", "busy", "--purge", "--forget-stopped-servers")
+must(url, "drop", "busy", "--forever", "--yes")
+is_armed = True
 write(url, "shop", "CREATE TABLE t(v)", f"INSERT INTO t VALUES (x'{SECRET.hex()}')")
 folding = spawn(url, "gc", "shop")
 is_putting.wait(60) or give_up(folding.said())
@@ -92,8 +114,12 @@ serve("server", server.address, *stores)
 write(url, "shop", "DELETE FROM t", "VACUUM")
 must(url, "retention", "shop", "1s")
 time.sleep(2)
-must(url, "gc", "shop", "--purge")
+purge = pf(url, "gc", "shop", "--purge")
+is_refused = purge.returncode != 0 and "may still carry it out; purge again in" in purge.stderr
+purge.returncode == 0 or is_refused or give_up(purge.stderr)
+# It must have done all the rest.
+early = [name for name, body in list(objects.items()) if SECRET[10_000:10_032] in body]
 may_end.set()
 time.sleep(1)
 left = [name for name, body in list(objects.items()) if SECRET[10_000:10_032] in body]
-verdict(bool(left), f"after the purge, the row is in {left}")
+verdict(early or (left and not is_refused), f"after a purge that said {purge.stderr!r}, the row is in {early}, then in {left}")

@@ -38,7 +38,7 @@ pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
         return output::print(format!("Dropped {name}. `pagefold undrop {name}` brings it back."));
     }
     if !yes {
-        confirm(&name)?;
+        confirm(&admin, &name)?;
     }
     let was_lost = match id {
         Some(_) => admin.purge(find_dropped(&admin, &name, id)?.listing.id).map(|()| false)?,
@@ -126,9 +126,10 @@ fn delete(admin: &Admin, name: &Name) -> Result<bool> {
     }
 }
 
-fn confirm(name: &Name) -> Result<()> {
+fn confirm(admin: &Admin, name: &Name) -> Result<()> {
     ensure!(std::io::stdin().is_terminal(), "without a terminal to ask on, --forever needs --yes");
-    let warning = format!("This deletes {name} and all of its history, and cannot be undone.");
+    let place = admin.pack_stores().map(|stores| format!(" from {stores}")).unwrap_or_default();
+    let warning = format!("This deletes {name} and all of its history{place}, and cannot be undone.");
     ensure!(agrees(&warning, name)?, "nothing was dropped");
     Ok(())
 }

@@ -2,15 +2,17 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pagefold_client::{Admin, Name};
+use pagefold_client::{Admin, Name, Purged};
 use pagefold_recovery::region::may_be_follower;
 
 use super::follow::other_region;
 use crate::options::admin;
 use crate::output;
-use crate::scrub::dividers;
+use crate::scrub::{dividers, kept_keys};
 
 const MOST_ROUNDS: u32 = 16;
+/// A purge waits for its own commits to leave a window as short as this.
+const WINDOW_TO_WAIT_FOR: Duration = Duration::from_secs(10);
 
 /// Fold and collect now, and wait for it
 ///
@@ -50,33 +52,63 @@ pub fn run(
     notes.into_iter().try_for_each(output::print)
 }
 
-/// Returns what is left, in words.
+/// What a purge of one cluster has come to.
+struct Outcome {
+    /// What is left, in words.
+    notes: Vec<String>,
+    /// Why it is not complete.
+    delays: Vec<String>,
+    follower: Option<String>,
+}
+
+/// Returns what is left, in words. It does all that it can before it fails for what has to wait.
 fn purge(admin: &Admin, name: &Name, this_region_only: bool) -> anyhow::Result<Vec<String>> {
     let zeroes = admin.storage(name.as_str())?.is_some_and(|it| it.zeroes);
     // First, since it also checks the token, and may make the room for a commit.
-    let (mut notes, follower) = purge_region(admin, name)?;
-    let clear = || {
-        dividers::clear(name).context("the packs are purged, but the keys of some deleted rows may be left")
-    };
-    if zeroes && let Some(time) = clear()? {
-        notes.push(format!(
-            "Some deleted rows' integer keys were still in its tables until {}. A purge erases them once that is older than the window.",
-            output::time(time)
-        ));
+    let mut outcome = purge_region(admin, name)?;
+    if zeroes {
+        remove_keys(admin, name, &mut outcome)
+            .context("the packs are purged, but the keys of some deleted rows may be left")?;
     }
+    let Outcome { mut notes, mut delays, follower } = outcome;
+    notes.extend(admin.pack_stores().map(|stores| format!("Its packs are in {stores}.")));
     if let Some(url) = follower.filter(|_| !this_region_only) {
         let theirs = purge_follower(admin, &url, name);
         let theirs = theirs.with_context(|| {
             format!("{name} is purged here, but not in the follower at {url} (to leave that out, add --this-region-only)")
         })?;
-        notes.push(format!("The follower at {url} was purged too. {}", theirs.join(" ")));
+        notes.push(format!("The follower at {url} was purged too. {}", theirs.notes.join(" ")));
+        delays.extend(theirs.delays.iter().map(|why| format!("in the follower at {url}, {why}")));
     }
+    ensure!(
+        delays.is_empty(),
+        "the purge of {name} is not complete: {}. All else is purged. {}",
+        delays.join("; and "),
+        notes.join(" ")
+    );
     Ok(notes)
 }
 
-/// The same for one cluster, with the URL of its follower.
-fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<(Vec<String>, Option<String>)> {
-    let report = admin.purge_expired(name.as_str())?;
+/// Takes the integer keys of deleted rows out of the newest version, and sees whether older ones still have any.
+fn remove_keys(admin: &Admin, name: &Name, outcome: &mut Outcome) -> anyhow::Result<()> {
+    let (cleared, info) = (dividers::clear(name)?, admin.info(name.as_str())?);
+    if info.retention > WINDOW_TO_WAIT_FOR {
+        outcome.delays.extend(kept_keys::find(admin, &info)?);
+        outcome.notes.extend(cleared.map(|time| {
+            format!(
+                "Some deleted rows' integer keys were still in its tables until {}. A purge erases them once that is older than the window.",
+                output::time(time)
+            )
+        }));
+    } else if cleared.is_some() || info.oldest < info.head.version {
+        std::thread::sleep(info.retention);
+        *outcome = purge_region(admin, name)?;
+    }
+    Ok(())
+}
+
+fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<Outcome> {
+    let Purged { report, mut delays } = admin.purge_expired(name.as_str())?;
     let mut copies = report.copies.unwrap_or_default();
     let mut notes = Vec::from_iter(
         report.oldest_bytes.map(|time| format!("Its oldest stored bytes are from {}.", output::time(time))),
@@ -95,8 +127,9 @@ fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<(Vec<String>, Opti
             match admin.purge_relative(fork.as_str()) {
                 Err(pagefold_client::Error::NotFound(_)) => is_whole = false,
                 theirs => {
-                    let silent = theirs?.copies.unwrap_or_default().servers;
-                    copies.servers.extend(silent);
+                    let theirs = theirs?;
+                    copies.servers.extend(theirs.report.copies.unwrap_or_default().servers);
+                    delays.extend(theirs.delays.iter().map(|why| format!("in its relative {fork}, {why}")));
                     purged.insert(fork);
                 }
             }
@@ -106,7 +139,9 @@ fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<(Vec<String>, Opti
         }
         // The owner purges those that have been dropped meanwhile.
         ensure!(round < MOST_ROUNDS, "forks of {name} keep being made and dropped; purge again");
-        let again = admin.purge_expired(name.as_str())?.copies.unwrap_or_default();
+        let again = admin.purge_expired(name.as_str())?;
+        delays.extend(Vec::from_iter(again.delays.into_iter().filter(|why| !delays.contains(why))));
+        let again = again.report.copies.unwrap_or_default();
         copies.servers.extend(again.servers);
         (copies.forks, copies.other_forks) = (again.forks, again.other_forks);
     }
@@ -129,7 +164,7 @@ fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<(Vec<String>, Opti
         copies.servers.join(", ")
     );
     check_no_replaced_copy(admin, name)?;
-    Ok((notes, follower))
+    Ok(Outcome { notes, delays, follower })
 }
 
 /// `follow` keeps a copy that it replaces as a dropped database. That may have commits which its source has lost.
@@ -148,13 +183,13 @@ fn check_no_replaced_copy(admin: &Admin, name: &Name) -> anyhow::Result<()> {
 }
 
 /// The URL is the one that `follow` has, and may lead elsewhere from here.
-fn purge_follower(source: &Admin, url: &str, name: &Name) -> anyhow::Result<Vec<String>> {
+fn purge_follower(source: &Admin, url: &str, name: &Name) -> anyhow::Result<Outcome> {
     const STRANGER: &str = "from here that URL leads to another cluster";
     let follower = other_region("FOLLOWER", url, Duration::MAX)?;
     let created = |admin: &Admin| admin.info(name.as_str()).map(|it| it.listing.created);
     ensure!(may_be_follower(&follower, source) && created(&follower)? == created(source)?, STRANGER);
-    let (notes, its_follower) = purge_region(&follower, name)?;
+    let outcome = purge_region(&follower, name)?;
     // Only a source names one, which even a tenant's token sees.
-    ensure!(its_follower.is_none(), STRANGER);
-    Ok(notes)
+    ensure!(outcome.follower.is_none(), STRANGER);
+    Ok(outcome)
 }

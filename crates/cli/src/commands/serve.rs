@@ -227,7 +227,8 @@ impl Args {
             locations.lines().filter_map(|it| Some(inode_and_birth(&Path::new(it).metadata().ok()?)));
         let names = Vec::from_iter(packs.iter().cloned().chain(inodes));
         if are_inside || !self.etcd.is_empty() {
-            return Ok(Places { packs: names, ..Places::default() });
+            let disk = (!self.etcd.is_empty()).then(|| inode_and_birth(&data));
+            return Ok(Places { packs: names, shown: packs, disk, ..Places::default() });
         }
         // A disk's snapshot has the same inodes, so it takes the device and the boot as well.
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
@@ -247,6 +248,8 @@ impl Args {
             folder,
             holds_packs: packs.iter().map(Path::new).all(is_inside),
             packs: names,
+            shown: packs,
+            disk: None,
         })
     }
 

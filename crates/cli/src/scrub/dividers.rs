@@ -37,6 +37,12 @@ pub fn clear(name: &Name) -> Result<Option<Timestamp>> {
     Ok(time)
 }
 
+/// The dividers of one version that [`clear`] would take out.
+pub fn in_version(name: &Name, at: At) -> Result<BTreeSet<(PageNo, i64)>> {
+    let target = Target { name: name.to_string(), at, create: false, read_only: true };
+    Ok(find(&mut Connection::open(Client::from_env()?, target)?)?.into_iter().collect())
+}
+
 /// Each divider that is no row's, with its table's root.
 fn find(db: &mut Connection) -> Result<Vec<(PageNo, i64)>> {
     db.begin(Purpose::Read, &mut busy_handler())?;

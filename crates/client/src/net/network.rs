@@ -392,7 +392,9 @@ fn work_of(request: &Request) -> Duration {
             recovery::Request::CallOthers(_) | recovery::Request::ReplaceStoreIfCovered(_),
         )) => LONGEST_WORK,
         // It waits for its turn, and may copy or delete all of a cell.
-        Request::Cluster(Cluster::Retire(_)) => LONGEST_WORK,
+        Request::Cluster(Cluster::Retire(_)) | Request::Counted(_, Change::Cluster(Cluster::Retire(_))) => {
+            LONGEST_WORK
+        }
         _ => Duration::ZERO,
     }
 }

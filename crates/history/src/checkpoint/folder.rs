@@ -14,6 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Checkpoint;
 use crate::Error;
+use crate::History;
+use crate::put_notes::PutNotes;
 
 const ROOT: &str = "checkpoints";
 const FENCE: &str = "fence";
@@ -335,15 +337,41 @@ impl Folder {
         checkpoint: &Checkpoint,
         copies: u8,
     ) -> Result<(), Error> {
+        let (names, bytes) = self.enter(store, checkpoint, copies).await?;
+        try_join_all(names.iter().map(|name| store.put(name, bytes.clone()))).await?;
+        Ok(())
+    }
+
+    /// The same for an owner, which notes the puts of a checkpoint that has rows in it.
+    pub(crate) async fn store_noted(
+        &mut self,
+        history: &History,
+        checkpoint: &Checkpoint,
+        copies: u8,
+    ) -> Result<(), Error> {
+        let store = history.archive.packs.store.clone();
+        let (names, bytes) = self.enter(&*store, checkpoint, copies).await?;
+        let has_rows = checkpoint.manifest.all_layers().any(|layer| layer.inline.is_some());
+        let puts = async move {
+            try_join_all(names.iter().map(|name| store.put(name, bytes.clone()))).await.map(drop)
+        };
+        PutNotes::around(PutNotes::of(history).filter(|_| has_rows), puts).await
+    }
+
+    /// Lists the copies of a checkpoint that are about to be put, and returns their names and bytes.
+    async fn enter(
+        &mut self,
+        store: &dyn PackStore,
+        checkpoint: &Checkpoint,
+        copies: u8,
+    ) -> Result<(Vec<String>, Bytes), Error> {
         let (bytes, host) = (checkpoint.encode(), self.host_for(store, checkpoint).await?);
         let (sequence, hash, size) = (checkpoint.sequence(), xxh3_64(&bytes), bytes.len() as u64);
         let new: Vec<_> = (0..copies).map(|copy| Entry { sequence, hash, copy, size, host }).collect();
         // Before the puts, which may succeed without saying so.
         self.entries.retain(|entry| !new.contains(entry));
         self.entries.extend_from_slice(&new);
-        let names: Vec<_> = new.iter().map(|entry| entry.name(self.id)).collect();
-        try_join_all(names.iter().map(|name| store.put(name, bytes.clone()))).await?;
-        Ok(())
+        Ok((new.iter().map(|entry| entry.name(self.id)).collect(), bytes))
     }
 
     /// Stores a checkpoint where there is no room for one more object. No pack can be deleted until that is done, so the

@@ -167,7 +167,7 @@ impl History {
         }
         let copies = if stored.is_some_and(|stored| outline.extends(&stored)) { 1 } else { 2 };
         *checkpointer.stored.lock() = None;
-        if let Err(error) = folder.store_copies(store, &checkpoint, copies).await {
+        if let Err(error) = folder.store_noted(self, &checkpoint, copies).await {
             (self.room_to_collect() == 0).then_some(()).ok_or(error)?;
             folder.store_in_place_of_spare(store, &checkpoint).await?;
         }

@@ -39,6 +39,8 @@ pub(crate) struct Packs {
     page_blocks: Blocks,
     /// The layers that a recovery found damaged.
     damaged: Mutex<HashSet<LayerId>>,
+    /// Shared by the puts that have [notes](crate::put_notes).
+    pub puts: Arc<tokio::sync::RwLock<()>>,
 }
 
 type Blocks = Bounded<(LayerId, Extent), Cached>;
@@ -69,7 +71,7 @@ impl Packs {
     pub fn new(store: Arc<dyn PackStore>, disk: Option<Arc<DiskCache>>, cache_bytes: u64) -> Self {
         let indexes = bounded(LEAST_INDEX_BYTES + cache_bytes / 4 * 3, 64 << 10, 0.9, 1);
         let page_blocks = bounded(cache_bytes / 4, 8 << 10, 0.7, SHARDS);
-        Self { store, disk, indexes, page_blocks, damaged: Mutex::default() }
+        Self { store, disk, indexes, page_blocks, damaged: Mutex::default(), puts: Arc::default() }
     }
 
     fn cache<B: Block>(&self) -> &Blocks {

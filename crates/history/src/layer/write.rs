@@ -12,6 +12,7 @@ use super::block::{PageBlockBuilder, encode};
 use super::{CommitBlock, Cut, Directory, Entry, Extent, Key, Kind, Layer, LayerId, Packs, Root, Shares};
 use crate::layer_refs::{LayerRef, LayerRefs};
 use crate::offload::{Breaks, offload};
+use crate::put_notes::PutNotes;
 use crate::record::CommitMetadata;
 use crate::revision::Revision;
 use crate::{Error, History};
@@ -84,6 +85,7 @@ impl Blocks {
 /// Takes revisions in key order and commits in version order. Dropping it leaves garbage for the sweep.
 pub(crate) struct LayerWriter {
     store: Arc<Packs>,
+    notes: Option<PutNotes>,
     layer_refs: Arc<LayerRefs>,
     id: LayerId,
     reference: LayerRef,
@@ -119,6 +121,7 @@ impl LayerWriter {
     pub fn new(history: &History) -> Self {
         let (id, reference) = history.new_layer();
         Self {
+            notes: PutNotes::of(history),
             layer_refs: history.layer_refs.clone(),
             reference,
             pack_bytes: history.archive.options.pack_bytes,
@@ -131,6 +134,7 @@ impl LayerWriter {
     pub fn apart(store: Arc<Packs>, id: LayerId, blocking: Blocking) -> Self {
         Self {
             store,
+            notes: None,
             layer_refs: Arc::default(),
             id,
             reference: LayerRef::default(),
@@ -275,7 +279,7 @@ impl LayerWriter {
         let bytes = self.stored_bytes + pack.length;
         let inline = match may_inline && number == 0 {
             true => Some(Bytes::copy_from_slice(&pack.bytes)),
-            false => pack.store(&self.store, self.id).await.map(|_| None)?,
+            false => pack.store(self.store.clone(), self.notes.clone(), self.id).await.map(|_| None)?,
         };
         let (first, first_time, last, last_time) = Default::default();
         let layer = Layer {
@@ -316,8 +320,9 @@ impl LayerWriter {
             self.wait_until_storing(PARALLEL_PACKS - 1).await?;
             let (store, id, number, blocks) =
                 (self.store.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));
+            let notes = self.notes.clone();
             self.storing.spawn(async move {
-                offload(move || Pack::of(number, blocks)).await??.store(&store, id).await
+                offload(move || Pack::of(number, blocks)).await??.store(store, notes, id).await
             });
             self.packs += 1;
         }
@@ -412,8 +417,14 @@ impl Pack {
         root.commits.extend(&self.commits);
     }
 
-    async fn store(mut self, packs: &Packs, layer: LayerId) -> Result<Self, Error> {
-        packs.put(&layer.pack_name(self.number), std::mem::take(&mut self.bytes).into()).await?;
+    async fn store(
+        mut self,
+        packs: Arc<Packs>,
+        notes: Option<PutNotes>,
+        layer: LayerId,
+    ) -> Result<Self, Error> {
+        let (name, content) = (layer.pack_name(self.number), std::mem::take(&mut self.bytes).into());
+        PutNotes::around(notes, async move { packs.put(&name, content).await }).await?;
         Ok(self)
     }
 }

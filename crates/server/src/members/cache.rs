@@ -3,8 +3,11 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::UNIX_EPOCH;
 
+use pagefold_format::Timestamp;
+use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::MAX_ENTRIES;
 use serde::{Deserialize, Serialize};
@@ -26,11 +29,13 @@ pub struct Cache {
     pub address: String,
 }
 
-/// The two lists that a group has.
+/// The lists that a group has.
 #[derive(Clone, Copy)]
 pub enum By {
     Place,
     Address,
+    /// In the first group, the disks of the servers that are no [newcomers](crate::newcomers).
+    Known,
 }
 
 impl By {
@@ -38,6 +43,7 @@ impl By {
     pub fn key<'a>(self, group: &'a Group, cache: Option<&Cache>) -> Key<'a, Cache> {
         let (prefix, hash) = match self {
             Self::Place => ("cache", cache.map(|it| it.place)),
+            Self::Known => ("cache-known", cache.map(|it| it.place)),
             Self::Address => ("cache-at", cache.map(|it| super::position(&it.address))),
         };
         Key::new(&group.records, format!("{prefix}/{:016x}", hash.unwrap_or(0)))
@@ -58,6 +64,10 @@ impl By {
 /// This server's.
 pub struct OwnCache {
     pub record: Cache,
+    /// The date at this server's start.
+    pub since: Timestamp,
+    /// The same record for its `--data`, which it has even without a cache, if its commit store is elsewhere.
+    pub disk: OnceLock<Cache>,
     /// Told when the record turns out to be gone.
     pub forgotten: Notify,
     /// Set once no other cache is on record at this address. None can come while the server runs.
@@ -67,7 +77,17 @@ pub struct OwnCache {
 impl OwnCache {
     pub fn new(folder: Option<&Path>, address: String) -> Self {
         let place = folder.map_or(NO_CACHE, |folder| place_of(folder, &address));
-        Self { record: Cache { place, address }, forgotten: Notify::new(), is_alone: OnceCell::new() }
+        Self {
+            record: Cache { place, address },
+            since: SystemClock.wall(),
+            disk: OnceLock::new(),
+            forgotten: Notify::new(),
+            is_alone: OnceCell::new(),
+        }
+    }
+
+    pub fn name_disk(&self, name: &str) {
+        _ = self.disk.set(Cache { place: xxh3_64(name.as_bytes()), address: self.record.address.clone() });
     }
 
     pub async fn note(&self, home: &Group) -> Result<(), Refusal> {

@@ -33,6 +33,7 @@ use crate::keys::{Marker, Upgrade};
 use crate::marks::Marked;
 use crate::members::{HEARTBEAT, Members};
 use crate::names::Recent;
+use crate::newcomers::Newcomer;
 use crate::owner::{Owner, TurnSettings};
 use crate::owner_table::OwnerTable;
 use crate::ownership::{
@@ -122,7 +123,9 @@ impl Node {
             let (restarts, group) = (watched.clone(), restarted.known(id));
             async move { restarts.last(&*group?).await }.boxed()
         };
+        let upgraded = groups.upgrade();
         let options = Options {
+            may_note_puts: Arc::new(move || upgraded.is_complete(ProtocolVersion::V7)),
             last_restart: Arc::new(last_restart),
             every_store: Some(Arc::new(move || Box::pin(every_store()))),
             is_out_of_reach: Arc::new(move |group| {
@@ -296,6 +299,7 @@ impl Node {
             ("space", self.keep_sampling_space().boxed()),
             ("late_copies", keep_deleting_late_copies(archive, self.members.home.number).boxed()),
             ("caches", self.keep_cache_noted().boxed()),
+            ("newcomer", Newcomer::new(&self.groups, &self.heartbeat.cache).settle_in().boxed()),
             ("disk_cache", archive.keep_disk_tidy().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),
             ("witnesses", crate::witnesses::keep_confirming(&self.address, &self.members, archive).boxed()),
@@ -350,6 +354,7 @@ impl Node {
             tracing::warn!(%refusal, "left without saying so; others will wait for the lease to run out");
         }
         fold_for(owners).await;
+        pagefold_history::finish_puts(&self.archive).await;
         tokio::join!(
             self.remove_contact(),
             futures::future::OptionFuture::from(self.marked.get().map(|it| it.stamp()))

@@ -284,12 +284,17 @@ impl ClientSession {
         // Looking at a database's load must not add to it.
         reply.traffic =
             owner.as_ref().filter(|_| matches!(request, Manage::Feed(_))).map(|it| it.traffic.clone());
-        let line = (Kind::Other, self.group_of(database));
+        let (line, version) = ((Kind::Other, self.group_of(database)), reply.version);
         match owner {
             Some(owner) => self.start_chore(line, reply, async move |node, requester| {
                 let requester = Requester { counting, ..requester };
                 let work = node.manage(&requester, &owner, request);
-                requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
+                match requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))? {
+                    Answer::Admin(admin::Answer::Unfinished(_, delays)) if version < ProtocolVersion::V7 => {
+                        Err(Refusal::Invalid(format!("the purge is not complete: {}", delays.join("; and "))))
+                    }
+                    answer => Ok(answer),
+                }
             }),
             None => self.start_chore(line, reply, async move |node, requester| {
                 node.manage_unopened(&Requester { counting, ..requester }, database, &request).await

@@ -25,6 +25,7 @@ use crate::chores::AwaitingTakeover;
 use crate::demand::Tracker;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;
+use crate::newcomers::Newcomer;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::recovery::end_of_watermarks;
@@ -474,7 +475,12 @@ impl Node {
                 Manage::Discard => OwnershipState::Discarding(
                     self.catalog.with_next_date(&ownership.listing, dropped).await?,
                 ),
-                _ => OwnershipState::Dropping,
+                _ => {
+                    Newcomer::new(&self.groups, &self.heartbeat.cache)
+                        .allow_deletion(&ownership.listing)
+                        .await?;
+                    OwnershipState::Dropping
+                }
             };
             // A write that timed out may have marked the ownership record all the same.
             let is_marked = OwnershipRecord::key(&group, database)

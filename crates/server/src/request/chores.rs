@@ -91,7 +91,7 @@ impl Profile {
             Recovery(recovery::Request::ReadPack { .. }) => {
                 (Self { bytes: recovery::READ_BYTES as usize, ..CHORE }, None)
             }
-            Present | AnnounceCopy(_) => (CHORE, None),
+            Present | AnnounceCopy(_) | PackStores => (CHORE, None),
             Usage(_) => (BROWSE, None),
             Watch(_) => (BROWSE, Some(Sought::News)),
             List { .. } | Status | Describe | Activity | Placement | Forget(_) | Dropped(_) | Recovery(_) => {

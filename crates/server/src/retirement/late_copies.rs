@@ -33,7 +33,7 @@ pub async fn keep_deleting_late_copies(archive: &Archive, home: u16) {
 }
 
 /// This needs no turn. What has been deleted for good is of no use to a later retirement either.
-async fn delete_late_copies(archive: &Archive, own: usize) -> Result<(), PackError> {
+pub async fn delete_late_copies(archive: &Archive, own: usize) -> Result<(), PackError> {
     let store = archive.pack_store();
     let Some(cell) = store.cell(own) else { return Ok(()) };
     for list in cell.list(COPIED).await?.into_iter().filter(|it| !it.is_unfinished()) {

@@ -14,17 +14,19 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::{Access, Grant};
 use pagefold_history::{Archive, Folder};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::storage::Retirement;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED, note_successor};
 use pagefold_store::space::LEFT_BY_COMMITS;
 use pagefold_store::{PackError, PackStore};
 
-pub use self::late_copies::keep_deleting_late_copies;
 use self::late_copies::unneeded;
+pub use self::late_copies::{delete_late_copies, keep_deleting_late_copies};
 use self::turn::Turn;
 use crate::authorization::denied;
+use crate::counts::Counting;
 use crate::groups::Groups;
+use crate::keys::Key;
 use crate::sole_use::has;
 
 const PARALLEL_COPIES: usize = 8;
@@ -36,12 +38,33 @@ pub async fn take_step(
     groups: &Groups,
     grant: &Grant,
     step: Retirement,
+    counting: Counting,
 ) -> Result<(), Refusal> {
     if !grant.databases.is_everything() || grant.access < Access::Admin {
         return Err(denied("retiring a cell needs an admin's token for all databases, *"));
     }
+    let (first, Retirement::Close { cell, .. } | Retirement::Copy { cell, .. } | Retirement::Reopen(cell)) =
+        (groups.first(), step);
+    // A cancel gives the number of retirements that had succeeded when it was asked for, so it undoes no later one.
+    let finished = Key::<u64>::new(&first.records, format!("retirements/{cell}"));
+    if let Counting::Given(None) = counting {
+        return Err(Refusal::Recount(finished.get().await?.unwrap_or(0)));
+    }
     let turn = Turn::new(groups.first());
-    turn.run(step, carry_out(archive, groups, step, &turn).boxed()).await
+    let work = async {
+        let count = finished.get().await?.unwrap_or(0);
+        if matches!(counting, Counting::Given(given) if given != Some(count)) {
+            return Err(Refusal::Invalid(format!(
+                "cell {cell} has been retired since this command began; run it again to undo that"
+            )));
+        }
+        carry_out(archive, groups, step, &turn).await?;
+        if matches!(step, Retirement::Copy { .. }) && groups.upgrade().is_complete(ProtocolVersion::V7) {
+            finished.set(Some(&(count + 1))).await?;
+        }
+        Ok(())
+    };
+    turn.run(step, work.boxed()).await
 }
 
 async fn carry_out(archive: &Archive, groups: &Groups, step: Retirement, turn: &Turn) -> Result<(), Refusal> {

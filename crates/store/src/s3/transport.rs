@@ -7,7 +7,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use http::{Request, Response, StatusCode};
 use http_body_util::BodyExt;
-use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
 use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::dns::{Name, Resolve, Resolving};
 use reqwest::{NoProxy, Proxy};
@@ -96,7 +98,7 @@ impl HttpService for Transport {
         let answer = if !request.method().is_safe() {
             let turns = u32::from(request.body().len() > LARGE_BYTES);
             let _turn = self.large_puts.acquire_many(turns).await;
-            as_timeout_if_so(attempt(Progress::begin()).await?)
+            as_timeout_if_so(crate::late_puts::attempt(attempt(Progress::begin()), is_final).await?)
         } else if request.uri().query().is_some_and(|query| query.contains("list-type=")) {
             unless_cut_short(self.listings.read(attempt).await?).map(without_folder_markers)
         } else {
@@ -109,6 +111,14 @@ impl HttpService for Transport {
             tracing::error!(expiry, "a lifecycle rule of the bucket will delete live packs; remove it");
         }
         Ok(answer.map(Into::into))
+    }
+}
+
+/// Whether the store has ended a request, or never got it. A proxy that gives up knows no more than we do.
+fn is_final(outcome: &Result<Response<Bytes>, HttpError>) -> bool {
+    match outcome {
+        Ok(answer) => ![StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT].contains(&answer.status()),
+        Err(error) => error.kind() == HttpErrorKind::Connect,
     }
 }
 

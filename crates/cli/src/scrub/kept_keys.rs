@@ -1,0 +1,46 @@
+//! Whether the oldest kept version has integer keys of rows that were deleted before it. No purge can change a version.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use pagefold_client::{Admin, At, Error, Info};
+use pagefold_format::{Timestamp, words};
+
+use super::dividers;
+
+/// With a purge every day, the oldest version has the keys of the rows that were deleted since the purge before it. The
+/// next day's erases those, which is within the deadline of docs/erasure.md.
+const NEXT_PURGE: Duration = Duration::from_secs(25 * 3600);
+const MOST_ATTEMPTS: usize = 4;
+
+/// Says in words if it has any that outlast that deadline. Those of the newest version must have been cleared.
+pub fn find(admin: &Admin, info: &Info) -> Result<Option<String>> {
+    let (name, window, mut oldest) = (&info.listing.name, info.retention, info.oldest);
+    let mut attempts = 1..MOST_ATTEMPTS;
+    let mut keys = loop {
+        match dividers::in_version(name, At::Version(oldest)) {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(Error::NotFound(_))) && attempts.next().is_some() =>
+            {
+                oldest = admin.info(name.as_str())?.oldest;
+            }
+            keys => break keys?,
+        }
+    };
+    if !keys.is_empty() && window > NEXT_PURGE {
+        let age = (window - NEXT_PURGE).as_micros() as u64;
+        let next_oldest = At::Time(Timestamp(admin.present()?.date.0.saturating_sub(age)));
+        // If that time can't be opened, nothing shows that they are gone by then.
+        if let Ok(later) = dividers::in_version(name, next_oldest) {
+            keys.retain(|key| later.contains(key));
+        }
+    }
+    Ok((!keys.is_empty()).then(|| {
+        format!(
+            "its oldest version still has the integer keys of {} rows that were deleted before it. They are gone from its \
+             newest; purge again in {}",
+            keys.len(),
+            words::duration(window)
+        )
+    }))
+}
