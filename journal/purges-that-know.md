@@ -41,3 +41,6 @@ A busy database that has had one restart keeps some version a few seconds too lo
 
 `retire-cell --cancel` first asks how many retirements of the cell have succeeded, and is carried out only if that has not changed. It uses the exchange of counted requests, so no message is new.
 A count that has moved ends the command, where other requests would ask again: to go on would undo the later retirement all the same.
+
+Under a load of over 100, `operator/remount_in_retirement_loses_packs` once had a retirement succeed with a pack missing. Our reading is that a put went to the bare mount point, and the look at the mark came after the mount was back.
+It did not show again. A retirement now also lists its successor at the end, and fails if a copy is not there.

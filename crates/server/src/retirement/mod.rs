@@ -263,9 +263,21 @@ async fn copy(
             _ = failure.set(error);
         }
     };
+    let wanted = BTreeSet::from_iter(objects.iter().map(|it| it.name.clone()));
     let copies: Vec<_> = objects.into_iter().map(|object| copy_unless_over(object.name).boxed()).collect();
     stream::iter(copies).buffer_unordered(PARALLEL_COPIES).collect::<()>().await;
-    failure.into_inner().map(later).map_or(Ok(()), Err)
+    failure.into_inner().map(later).map_or(Ok(()), Err)?;
+    if turn.is_cancelled() {
+        return Ok(());
+    }
+    // A mount may have gone and come back between a put and the look at its mark.
+    let arrived = names_in(to, |name| wanted.contains(name)).await.map_err(later)?;
+    for name in wanted.difference(&arrived) {
+        if has(from, name).await.map_err(later)? {
+            return Err(Refusal::Later("a copy has not arrived in the successor; check its mount".into()));
+        }
+    }
+    Ok(())
 }
 
 fn cancelled(cell: u16) -> Refusal {
