@@ -3,7 +3,7 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, ensure};
 use pagefold_access::Scope;
-use pagefold_client::{Admin, At, Client, Connection, Error, Name, Purpose, Target};
+use pagefold_client::{Admin, At, Client, Connection, Error, Name, Purpose, Settings, Target};
 use pagefold_format::header::{self, Header};
 use pagefold_format::{Label, Version};
 
@@ -36,7 +36,7 @@ pub struct Args {
 
 pub fn run(Args { name, new, when, same_tenant }: Args) -> anyhow::Result<()> {
     // A client that has opened the parent before would ask twice if it is refused, and so be logged twice.
-    let admin = Admin::new(Client::from_env()?);
+    let admin = Admin::new(Client::new(Settings::from_env()?)?);
     if same_tenant {
         admin.fork_for_same_tenant(name.as_str(), new.as_str(), when.at())?;
     } else {
