@@ -218,7 +218,7 @@ pub enum Answer {
     },
     /// For `Order`: a number that is higher for each later drop. One that version 4 or a recovery made has none.
     Order(Option<u64>),
-    /// For `CallOthers`: the servers that may be running, of each cluster that could not be told.
+    /// For `CallOthers`: the servers that may be running, of each cluster that could not be told. With no ids none is told.
     Unreached(Vec<String>),
     /// For `ListUntold`. It is empty if there are no more.
     Untold(Vec<Untold>),

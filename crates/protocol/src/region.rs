@@ -120,6 +120,10 @@ pub enum Request {
     KeepLost(Listing),
     /// Undoes that.
     FreeLost(Listing),
+    /// In a follower: what a running `follow` knows of the source.
+    Attest(Attestation),
+    /// In a follower: gives what has been attested.
+    Attested,
 }
 
 /// What only a database's owner does.
@@ -172,6 +176,28 @@ pub enum Answer {
     /// For `Promote`: the last commit that came from the source, and up to when that is known to have been its newest.
     /// A database that was made since has none.
     Promoted(Option<(Position, Timestamp)>),
+    /// For `Attested`.
+    Attested(Option<Attested>),
+}
+
+/// What a `follow` says that has kept in touch with the source, and has not closed its connections since.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The source's date when this `follow` last listed its databases.
+    pub reached: Timestamp,
+    /// How long ago any of its servers last took a [`Request::KeepInTouch`].
+    pub silence: Duration,
+}
+
+/// What a follower keeps of the attestations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attested {
+    /// The follower's date at the last one.
+    pub noted: Timestamp,
+    /// The source's date when a `follow` was last in touch with it.
+    pub reached: Timestamp,
+    /// How often it has been said since that the source's lease has run out. It rises only while a `follow` runs.
+    pub lapses: u64,
 }
 
 /// Who a cluster is.

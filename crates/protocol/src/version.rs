@@ -8,7 +8,7 @@ use std::borrow::Borrow;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Manage;
-use crate::{Answer, Refusal, Request, Setting, transaction};
+use crate::{Answer, Refusal, Request, Setting, region, transaction};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,6 +46,9 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Manage(_, Manage::TrustDates(..)) | Self::Cluster(crate::admin::Cluster::PackStores) => {
                 ProtocolVersion::V7
             }
+            Self::Cluster(crate::admin::Cluster::Region(
+                region::Request::Attest(_) | region::Request::Attested,
+            )) => ProtocolVersion::V7,
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
             Self::Counted(_, change) => change.uncounted::<T>().since(),
             _ => ProtocolVersion::OLDEST,
@@ -96,6 +99,7 @@ impl Answer {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Admin(crate::admin::Answer::Unfinished(..)) => ProtocolVersion::V7,
+            Self::Admin(crate::admin::Answer::Region(region::Answer::Attested(_))) => ProtocolVersion::V7,
             _ => ProtocolVersion::OLDEST,
         }
     }

@@ -44,6 +44,6 @@ must("pagefolds://" + forwarder, "gc", "shop")
 if not wait_for(lambda: os.path.isdir(packs + "/servers")) or set(openings) != {TLS_HANDSHAKE}:
     give_up("the old server has left no address, or its clients do not use TLS")
 if not CONTROL:
-    must(serve("new", "127.0.0.1:0", "--etcd", etcd("new-etcd").url, "--packs", packs).url, "recover")
+    must(serve("new", "127.0.0.1:0", "--etcd", etcd("new-etcd").url, "--packs", packs).url, "recover", "--accept-two-histories")
 clear = len(openings) - openings.count(TLS_HANDSHAKE)
 verdict(clear > 0, f"{clear} of {len(openings)} connections to the old server had no TLS")

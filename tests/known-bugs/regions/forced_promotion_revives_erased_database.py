@@ -18,7 +18,7 @@ must(source.url, "drop", "erased", "--forever", "--yes")
 sync(source, follower)
 if not CONTROL:
     kill_tree(source)
-say(follower.url, "promote", *[] if CONTROL else ["--source-is-down"])
+say(follower.url, "promote", *[] if CONTROL else ["--source-is-down", "--accept-two-histories"])
 say(follower.url, "backup", "--to", BACKUP)
 done, fresh = restored()
 live, dropped = state(fresh)

@@ -27,7 +27,7 @@ sync(source, follower)
 make(source, "shop", 8)
 must(source.url, "backup", "--to", BACKUP)
 kill_tree(source)
-must(follower.url, "promote", "--source-is-down")
+must(follower.url, "promote", "--source-is-down", "--accept-two-histories")
 make(follower, "shop", 16)
 must(follower.url, "backup", "--to", BACKUP)
 url = serve("fresh").url

@@ -1,14 +1,18 @@
 #!/usr/bin/python3
 """`follow` has ended, and the source is then cut off from the second region, which is promoted with `--source-is-down`.
 Both acknowledge commits. Control: it is not cut off.
-Cause: it sees just what it would if `follow` were merely stopped (journal/second-region.md)."""
+Cause: it sees just what it would if `follow` were merely stopped. So the promotion must refuse (journal/two-histories.md)."""
 
-from lib import CONTROL, cut_off, elsewhere, heal, must, regions, sync, verdict
+from lib import CONTROL, cut_off, elsewhere, give_up, heal, regions, say, sync, verdict
 
 source, follower = regions("shop")
 sync(source, follower)
 CONTROL or cut_off(source.address)
-must(follower.url, "promote", "--source-is-down")
+done = say(follower.url, "promote", "--source-is-down")
+if done.returncode != 0 and (CONTROL or not all(it in done.stderr for it in ("last ran at", "--accept-two-histories"))):
+    give_up("no clear refusal: " + done.stderr)
 CONTROL or heal()
 answers = [elsewhere(it.url, "shop", "INSERT INTO t VALUES (2)") for it in (source, follower)]
+if done.returncode != 0 and answers[0] != []:
+    verdict(True, f"the refusal has stopped the source: {answers}")
 verdict(answers == [[], []], f"both regions acknowledge commits: {answers}")

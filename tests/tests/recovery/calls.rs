@@ -33,7 +33,12 @@ fn an_old_server_that_is_cut_off_commits_until_the_recovery_and_no_longer() {
     cut_off(&packs_of(&old), &old.path("moved"));
     db.run(INSERT);
     let new = serve_on(&old.path("moved"));
-    recover(&new, &[]);
+    // It would lose that row.
+    for words in [&["recover"][..], &["recover", "--yes"]] {
+        assert!(complaint(&new, words).contains(ACCEPT));
+        db.run(INSERT);
+    }
+    recover(&new, &[ACCEPT]);
     assert!(db.execute_batch(INSERT).is_err());
     assert!(db.text("PRAGMA pagefold_error").contains("recovered elsewhere"));
     assert_eq!(new.open("shop").number("SELECT count(*) FROM t"), 1);
@@ -52,7 +57,7 @@ fn one_server_that_answers_stops_the_owners_of_its_whole_cluster() {
     let is_owners = |file: &PathBuf| String::from_utf8_lossy(&fs::read(file).unwrap()).contains(&owner);
     fs::remove_file(files(&moved.join("servers")).into_iter().find(is_owners).unwrap()).unwrap();
     db.run(INSERT);
-    recover(&serve_on(&moved), &[]);
+    recover(&serve_on(&moved), &[ACCEPT]);
     assert!(db.execute_batch(INSERT).is_err());
 }
 
@@ -62,9 +67,9 @@ fn an_old_server_that_neither_answers_nor_is_down_needs_the_operators_word() {
     old.signal(Signal::STOP);
     let (new, checkpoints) = (serve_on(&packs_of(&old)), packs_of(&old).join("checkpoints"));
     let before = files(&checkpoints);
-    assert!(complaint(&new, &["recover"]).contains("--yes"));
+    assert!(complaint(&new, &["recover", "--yes"]).contains(ACCEPT));
     assert_eq!(files(&checkpoints), before);
-    let (is_done, printed) = attempt(&new, &["recover", "--yes"]);
+    let (is_done, printed) = attempt(&new, &["recover", ACCEPT]);
     old.signal(Signal::CONT);
     assert!(is_done && printed.contains("does not answer"), "{printed}");
 }
@@ -80,7 +85,7 @@ fn only_an_answer_from_the_old_cluster_itself_shows_that_it_has_stopped() {
             _ = socket.write_all(b"\0done\n").and_then(|()| socket.read_to_end(&mut Vec::new()));
         }
     });
-    assert!(complaint(&serve_on(&packs_of(&old)), &["recover"]).contains("--yes"));
+    assert!(complaint(&serve_on(&packs_of(&old)), &["recover", "--yes"]).contains(ACCEPT));
 }
 
 #[test]
@@ -89,11 +94,11 @@ fn a_recovery_in_a_copy_of_the_pack_store_stops_the_original_for_no_longer_than_
     let copies = ["first", "second"].map(|name| old.path(name));
     copies.iter().for_each(|copy| _ = output(Command::new("cp").arg("-aT").arg(packs_of(&old)).arg(copy)));
     let db = old.open("shop");
-    recover(&serve_on(&copies[0]), &[]);
+    recover(&serve_on(&copies[0]), &[ACCEPT]);
     db.run(INSERT);
 
     cut_off(&packs_of(&old), &old.path("moved"));
-    recover(&serve_on(&copies[1]), &[]);
+    recover(&serve_on(&copies[1]), &[ACCEPT]);
     fs::remove_file(packs_of(&old)).unwrap();
     eventually("the store was back", || fs::rename(old.path("moved"), packs_of(&old)).is_ok());
     eventually("it took commits again", || try_shell(&old, "shop", INSERT).is_ok());
@@ -125,7 +130,7 @@ fn a_group_that_is_down_does_not_keep_the_call_from_the_old_clusters_other_group
     cut_off(&packs, &moved);
     signal_first_group(Signal::STOP);
     let before = db.execute_batch(INSERT);
-    let (is_done, printed) = attempt(&serve_on(&moved), &["recover", "--yes"]);
+    let (is_done, printed) = attempt(&serve_on(&moved), &["recover", ACCEPT]);
     let after = db.execute_batch(INSERT);
     signal_first_group(Signal::CONT);
     assert!(before.is_ok() && is_done && after.is_err(), "{before:?} {after:?} {printed}");
@@ -147,7 +152,7 @@ fn a_recovery_in_an_old_copy_of_the_commit_store_calls_the_original() {
     eventually("it left its contact", || !files(&packs_of(&old).join("servers")).is_empty());
     cut_off(&packs_of(&old), &packs_of(&new));
     new.start();
-    assert!(recover(&new, &[]).contains_key("shop"));
+    assert!(recover(&new, &[ACCEPT]).contains_key("shop"));
     assert!(db.execute_batch(INSERT).is_err());
 }
 
@@ -161,6 +166,6 @@ fn a_recovery_in_a_fresh_copy_of_a_clusters_commit_store_calls_the_original() {
     old.command(&["gc", "shop"]);
     cut_off(&packs, &moved);
     let new = copied.serve(&moved);
-    assert!(recover(&new, &[]).contains_key("shop"));
+    assert!(recover(&new, &[ACCEPT]).contains_key("shop"));
     assert!(db.execute_batch(INSERT).is_err());
 }

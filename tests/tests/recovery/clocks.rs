@@ -271,7 +271,7 @@ fn an_old_cluster_whose_clock_is_behind_has_stopped_serving_a_database_once_it_i
     Record::new(&old.server, &["shop"]);
     old.command(&["gc", "shop"]);
     let db = old.server.open("shop");
-    recover(&serve_on(&packs_of(&old.server)), &[]);
+    recover(&serve_on(&packs_of(&old.server)), &[ACCEPT]);
     assert!(db.execute_batch("INSERT INTO ledger VALUES (1, 1, 1)").is_err());
 }
 
@@ -371,7 +371,7 @@ fn a_drop_that_is_dated_ahead_is_not_taken_for_the_last_of_its_name() {
 
     // Drops that a recovery has brought have only their dates.
     let new = serve_on(&packs_of(pagefold));
-    recover(&new, &[]);
+    recover(&new, &[ACCEPT]);
     assert!(complaint(&new, &["undrop", "shop"]).contains("--id"));
     assert_eq!(names(&new, &["--dropped"]).len(), 3);
     let dropped = admin(&new).list_dropped().unwrap().whole().unwrap();

@@ -216,7 +216,9 @@ fn of_two_recoveries_from_one_pack_store_exactly_one_wins() {
     all.iter().for_each(|name| old.open(name).run("CREATE TABLE t(x)"));
     old.stop();
     let rivals = [(); 2].map(|()| serve_on(&packs_of(&old)));
-    std::thread::scope(|scope| rivals.iter().for_each(|it| _ = scope.spawn(|| try_to_recover(it, &[]))));
+    std::thread::scope(|scope| {
+        rivals.iter().for_each(|it| _ = scope.spawn(|| try_to_recover(it, &[ACCEPT])))
+    });
     // If one began only when the other had ended, that one is fenced.
     let serves = |it: &Pagefold| all.iter().filter(|name| attempt(it, &["export", name, &now()]).0).count();
     let mut served = rivals.each_ref().map(serves);
@@ -235,7 +237,7 @@ fn a_recovery_that_is_overtaken_gets_no_database_even_without_the_lock() {
         // As if the lock had run out.
         eventually("the other got the lock", || {
             fs::remove_dir_all(packs_of(&old).join("recovering")).ok();
-            try_to_recover(&quick, &[]).complaint.is_none()
+            try_to_recover(&quick, &[ACCEPT]).complaint.is_none()
         });
         "y\n"
     });

@@ -33,14 +33,14 @@ fn a_paused_recovery_keeps_its_lock_when_another_ends_and_stops_once_it_has_lost
     // Each then waits 10 s for the old cluster to hear of it.
     let announce = |server: &Pagefold| {
         let count = || files(&packs_of(&old).join("recoveries")).len();
-        let (before, run) = (count(), server.client(binary()).args(["recover", "--yes"]).spawn().unwrap());
+        let (before, run) = (count(), server.client(binary()).args(["recover", ACCEPT]).spawn().unwrap());
         eventually("it announced its fences", || count() > before);
         run
     };
     let mut paused = announce(&first);
     kill_process(Pid::from_child(&paused), Signal::STOP).unwrap();
     attempt(&first, &["recover", "--only", "nothing"]);
-    let (is_done, printed) = attempt(&second, &["recover", "--yes"]);
+    let (is_done, printed) = attempt(&second, &["recover", ACCEPT]);
     sleep(Duration::from_secs(22));
     let rival = (!is_done).then(|| announce(&second));
     kill_process(Pid::from_child(&paused), Signal::CONT).unwrap();

@@ -35,6 +35,9 @@ use pagefold_tests::{Pagefold, binary, extension, output};
 use serde_json::Value;
 
 /// Waits until something holds.
+/// The operator's word for a recovery beside a cluster that may be running.
+const ACCEPT: &str = "--accept-two-histories";
+
 #[track_caller]
 fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let give_up = Instant::now() + Duration::from_secs(180);

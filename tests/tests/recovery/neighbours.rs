@@ -191,7 +191,7 @@ fn nor_on_a_new_machine_whose_date_is_past_the_hold() {
     for request in [Request::Fence(held), Request::Release(held)] {
         admin(&new).recovery_step(request).unwrap();
     }
-    assert!(recover(&new, &[]).contains_key("held"));
+    assert!(recover(&new, &[ACCEPT]).contains_key("held"));
     assert_eq!(new.open("held").number("SELECT count(filling) FROM ledger"), 1);
 }
 

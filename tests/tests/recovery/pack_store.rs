@@ -40,7 +40,7 @@ fn the_pack_store_alone_brings_back_names_settings_forks_and_history() {
     let new = serve_on(&packs_of(&old));
     let before = packs_in(&packs_of(&old));
     assert!(connect(&new.uri("shop")).is_err(), "an application made an empty database in its place");
-    let times = recover(&new, &["--from", text(&packs_of(&old))]);
+    let times = recover(&new, &[ACCEPT, "--from", text(&packs_of(&old))]);
     assert_eq!(packs_in(&packs_of(&old)), before, "packs were copied");
     assert_eq!(names(&new, &[]), ["eu/orders", "held", "shop", "trial"]);
     assert_eq!(names(&new, &["--dropped"]), ["dropped"]);
@@ -117,7 +117,7 @@ fn an_old_cluster_that_is_alive_is_fenced_and_neither_deletes_what_the_other_nee
         old.command(&["gc", "shop"]);
         old.command(&["fork", "shop", "trial"]);
         record.progress();
-        let through = recover(&new, &[]).remove("shop").unwrap();
+        let through = recover(&new, &[ACCEPT]).remove("shop").unwrap();
         let at_recovery = packs_in(&packs_of(&old).join(id_of(&old, "shop")));
         let export = || old.client(binary()).args(["export", "shop", &now()]).output().unwrap().stderr;
         eventually("the old cluster noticed", || {
@@ -270,7 +270,7 @@ fn an_old_cluster_that_is_alive_has_stopped_serving_a_database_once_it_is_recove
     let old = Pagefold::serve();
     Record::new(&old, &["shop"]);
     old.command(&["gc", "shop"]);
-    recover(&serve_on(&packs_of(&old)), &[]);
+    recover(&serve_on(&packs_of(&old)), &[ACCEPT]);
     assert!(try_shell(&old, "shop", "INSERT INTO ledger VALUES (1, 1, 1)").is_err());
 }
 
@@ -299,7 +299,7 @@ fn the_time_of_a_commit_that_the_old_cluster_took_during_a_recovery_is_refused_a
     let through = record.under_load(&old.url, || {
         old.command(&["gc", "shop"]);
         record.progress();
-        recover(&new, &[]).remove("shop").unwrap()
+        recover(&new, &[ACCEPT]).remove("shop").unwrap()
     });
     record.check(&new, "shop", "", &through);
 }

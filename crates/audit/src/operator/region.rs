@@ -55,7 +55,8 @@ impl Follower {
 
     /// Kills `promote` at later and later moments, and then runs it until it succeeds.
     pub fn promote(&self, source_is_down: bool, rng: &mut Rng) -> Result<Promotion> {
-        let arguments = &["promote", "--json", "--source-is-down"][..if source_is_down { 3 } else { 2 }];
+        let arguments = &["promote", "--json", "--source-is-down", "--accept-two-histories"]
+            [..if source_is_down { 4 } else { 2 }];
         let mut promotion =
             Promotion { source_was_down: source_is_down, start: now(), ..Promotion::default() };
         for longest in [100, 500, 1500] {

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pagefold_recovery::Cluster;
-use pagefold_recovery::region::{Promoted, promote};
+use pagefold_recovery::region::{Promoted, Word, promote};
 use serde_json::json;
 
 use super::follow::{block_on, pair_with};
@@ -18,9 +18,14 @@ const TO_FIND_SOURCE: Duration = Duration::from_secs(8);
 /// nothing, since that may still be taking writes. It is safe to run again, and needs the same tokens as `pagefold follow`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Your word that the source takes no writes. Its last commits may be missing, and this says up to where each database is whole
+    /// Do without the source's last commits, and say up to where each database is whole. Unless the source can be fenced, a
+    /// running `pagefold follow` must attest that it has stopped
     #[arg(long)]
     source_is_down: bool,
+    /// Go on without that. This is your word that the source takes no writes. If it does, both regions have commits that the
+    /// other lacks
+    #[arg(long, requires = "source_is_down")]
+    accept_two_histories: bool,
     /// Where the source is, if not where `pagefold follow` last found it
     #[arg(long, value_name = "URL")]
     from: Option<String>,
@@ -35,7 +40,7 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { source_is_down, from, follower_was_not_promoted, forget_follower, format }: Args,
+    Args { source_is_down, accept_two_histories, from, follower_was_not_promoted, forget_follower, format }: Args,
 ) -> Result<()> {
     block_on(async {
         let cluster = Cluster::new(admin()?);
@@ -53,7 +58,12 @@ pub fn run(
         let is_optional = source_is_down || ties.promotion.is_some();
         let pair =
             pair_with(&from.unwrap_or(source.url), if is_optional { TO_FIND_SOURCE } else { Duration::MAX })?;
-        report(output::showing("Promoting", &pair.progress, promote(&pair, source_is_down)).await?, &format)
+        let word = match (source_is_down, accept_two_histories) {
+            (false, _) => Word::None,
+            (true, false) => Word::IsDown,
+            (true, true) => Word::MayGoOn,
+        };
+        report(output::showing("Promoting", &pair.progress, promote(&pair, word)).await?, &format)
     })
 }
 

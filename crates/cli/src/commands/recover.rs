@@ -21,7 +21,8 @@ const TO_TAKE_PACK_STORE: Duration = Duration::from_secs(8);
 ///
 /// It says up to what time each was recovered, and can be run again after an interruption. Databases that the cluster
 /// has are left alone, or with --verify or --only have their damaged packs put back. An etcd group whose three disks are empty is founded anew. If another cluster still uses this
-/// cluster's pack store, it loses the databases that are recovered here, so at a terminal this asks first.
+/// cluster's pack store, it loses the databases that are recovered here. So unless its servers are known to have ended, this asks first
+/// at a terminal, and otherwise needs --accept-two-histories.
 #[derive(clap::Args)]
 pub struct Args {
     /// A backup, or a dead cluster's pack store, as seen from this machine; for several cells, a line for each etcd group [default: this cluster's pack store]
@@ -37,9 +38,13 @@ pub struct Args {
     /// has another, it comes back beside that
     #[arg(long, value_name = "ID|last", value_parser = parse_choice)]
     history: Vec<Choose>,
-    /// Do not ask before taking databases from a cluster that may be alive. Its servers that do not answer are down
+    /// Ask nothing at the terminal
     #[arg(long, short)]
     yes: bool,
+    /// Take databases from a cluster on this pack store that may be running. Whatever that has committed since its last
+    /// checkpoint, or commits while it is cut off, is then not in them
+    #[arg(long)]
+    accept_two_histories: bool,
     /// The cluster's pack store is lost, and not just unmounted: take the one that the servers have now in its place
     #[arg(long, conflicts_with = "dry_run")]
     new_pack_store: bool,
@@ -74,14 +79,15 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let (cluster, progress) = (Cluster::new(admin()?), Progress::default());
     let options = Options {
-        is_agreed: args.yes,
+        is_agreed: args.accept_two_histories,
         new_pack_store: args.new_pack_store,
         verify: args.verify,
         release: args.release,
         dry_run: args.dry_run,
         only: args.only,
         histories: args.history,
-        confirm: (!args.yes && std::io::stdin().is_terminal()).then_some(confirm),
+        confirm: (!args.yes && !args.accept_two_histories && std::io::stdin().is_terminal())
+            .then_some(confirm),
     };
     let report =
         output::showing("Recovering", &progress, recover(&cluster, from, &options, &progress)).await?;

@@ -41,7 +41,7 @@ impl Recovery<'_> {
     }
 
     /// Fails unless the operator agrees. One who is at a terminal is asked if some of the databases were in use a moment
-    /// ago. If an old cluster can neither be reached nor shown to be down, nothing goes without their word.
+    /// ago. Unless an old cluster can be shown to be down, nothing goes without their word.
     pub(super) async fn confirm(&self, plans: &[Plan<'_>]) -> Result<(), Error> {
         let needs_word = !self.options.is_agreed && !self.to_call_about(plans).is_empty();
         let doubt = if needs_word { self.call_others(Vec::new()).await? } else { None };
@@ -58,7 +58,8 @@ impl Recovery<'_> {
             is_confirmed.then_some(()).ok_or(Error::Refused("nothing was recovered".into()))?;
         } else if let Some(doubt) = doubt {
             return Err(Error::Refused(format!(
-                "nothing was recovered. {doubt} Then run this again with --yes."
+                "nothing was recovered. {doubt} If this refuses all the same, or that cluster's commits may be lost, add \
+                 --accept-two-histories."
             )));
         }
         Ok(())
@@ -93,8 +94,9 @@ impl Recovery<'_> {
         Ok(())
     }
 
-    /// Says in words if another cluster may be running, and could not be told.
+    /// Says in words if another cluster may be running, and has not been told of any `fenced` ids.
     async fn call_others(&self, fenced: Vec<DatabaseId>) -> Result<Option<String>, Error> {
+        let state = if fenced.is_empty() { "may be running" } else { "does not answer" };
         let servers = match self.cluster.step(Request::CallOthers(fenced)).await {
             Ok(Answer::Unreached(servers)) => servers,
             Ok(_) => return Err(unexpected()),
@@ -109,8 +111,8 @@ impl Recovery<'_> {
         let more = if servers.len() > MOST_NAMED { " and others" } else { "" };
         Ok((!servers.is_empty()).then(|| {
             format!(
-                "The old cluster does not answer at {}{more}. If it is running and cut off from the pack store too, it \
-                 goes on taking commits that this one never gets, so make sure that it is down.",
+                "The old cluster {state} at {}{more}. This one never gets its latest commits, nor those that it goes on \
+                 taking if it is cut off from the pack store, so make sure that it is down.",
                 servers[..servers.len().min(MOST_NAMED)].join(", ")
             )
         }))

@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use pagefold_client::Name;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_protocol::region::{Answer, Change, Head, Overview, Peer, Promotion, Request};
+use pagefold_protocol::region::{Answer, Attestation, Change, Head, Overview, Peer, Promotion, Request};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::census::{Key, Original, Subject};
 use super::stream::Stream;
-use super::touch::keep_in_touch;
+use super::touch::{LastTouch, keep_in_touch};
 use super::{Pair, is_gone, unexpected};
 use crate::{Cluster, Error};
 
@@ -140,7 +140,8 @@ pub async fn follow(
         .await?;
     // Before the follower is said to have caught up. If this fails, the chores do it or say why not.
     _ = timeout(TO_COPY_ABSENCES, pair.copy_absences(source.identity)).await;
-    let touch = keep_in_touch(apart.clone())
+    let last_touch = LastTouch::default();
+    let touch = keep_in_touch(apart.clone(), last_touch.clone())
         .map_err(|error| Error::Refused(format!("cannot start a thread: {error}")))?;
     let (entries, listeners, watched, unsent, counted, outage) = Default::default();
     let (due_turns, blind_turns) = (Semaphore::new(DUE_TURNS), Semaphore::new(BLIND_TURNS));
@@ -161,7 +162,7 @@ pub async fn follow(
         tokio::select! {
             promotion = this.until_promoted() => Ok(promotion),
             error = this.keep_counting(source.identity) => Err(error),
-            _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(), this.keep_doing_chores(source.identity)) } => {
+            _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(), this.keep_attesting(&last_touch, source.date), this.keep_doing_chores(source.identity)) } => {
                 unreachable!("these never end")
             }
         }
@@ -443,6 +444,18 @@ impl Following {
             if let Some(lag) = self.lag() {
                 // The census says so if the follower is down.
                 _ = self.pair.follower.ask(Request::NoteProgress(lag.through)).await;
+            }
+        }
+    }
+
+    /// Lets `promote` know whether the source has stopped by itself. It was `first_reached` at that date of its own.
+    async fn keep_attesting(&self, last_touch: &LastTouch, first_reached: Timestamp) {
+        loop {
+            sleep(SHOW_EVERY).await;
+            if let Some(silence) = last_touch.silence() {
+                let reached = self.counted.get().map_or(first_reached, |(date, _)| date);
+                // Without it a promotion asks for the operator's word.
+                _ = self.pair.follower.ask(Request::Attest(Attestation { reached, silence })).await;
             }
         }
     }

@@ -22,7 +22,7 @@ use pagefold_protocol::region::{Answer, Change, Overview, Request, Step, Ties};
 use tokio::sync::Semaphore;
 
 pub use self::follow::{Lag, follow};
-pub use self::promote::{Promoted, promote};
+pub use self::promote::{Promoted, Word, promote};
 use self::remains::Remains;
 use crate::{Cluster, Error, Progress};
 

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pagefold_client::Name;
-use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_format::{DatabaseId, Timestamp, words};
 use pagefold_history::Checkpoint;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::{self, State};
-use pagefold_protocol::region::{Answer, Change, DOWN_AFTER, Overview, Promotion, Request, Step};
+use pagefold_protocol::region::{Answer, Attested, Change, DOWN_AFTER, Overview, Promotion, Request, Step};
 use tokio::time::{sleep, timeout};
 
 use super::census::{Key, Original, Subject};
@@ -26,6 +26,19 @@ const PARALLEL_DATABASES: usize = 256;
 const DRAINS: usize = 3;
 /// A source that is said to be down, and answers all the same, is read for no longer than this.
 const LAST_CHANCE: Duration = Duration::from_secs(20);
+/// How long a running `follow` may take to attest, once the source has been looked for.
+const TO_ATTEST: Duration = Duration::from_secs(5);
+
+/// What the operator says of the source.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Word {
+    /// Nothing, so it must be fenced and give up all of its commits.
+    None,
+    /// Its last commits may be done without. It must be fenced, or be attested to have stopped.
+    IsDown,
+    /// The same, and it may even go on taking commits.
+    MayGoOn,
+}
 
 /// What a promotion has done.
 pub struct Promoted {
@@ -41,26 +54,26 @@ pub struct Promoted {
     pub problems: Vec<String>,
 }
 
-/// Makes the follower writable. Unless the operator says that the `source_is_down`, it first takes all of that one's commits, or fails.
+/// Makes the follower writable. Without the operator's `word` it first takes all of that one's commits, or fails.
 ///
 /// Running it again completes one that was cut short, and fences a source that could not be reached before.
-pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Error> {
+pub async fn promote(pair: &Pair, word: Word) -> Result<Promoted, Error> {
     let own = pair.follower.overview().await?;
     let source =
         own.ties.source.ok_or_else(|| Error::Refused("this cluster follows no other".into()))?.identity;
-    let (promotion, is_reached) = match (own.ties.promotion, source_is_down) {
+    let (promotion, is_reached) = match (own.ties.promotion, word) {
         (Some(promotion), _) => (promotion, false),
-        (None, false) => match pair.take_over(source, own.identity).await {
+        (None, Word::None) => match pair.take_over(source, own.identity).await {
             Ok(date) => (Promotion::Whole(date), true),
             // Another run has overtaken this one, so the advice to lift the fence would be wrong.
             Err(_) if pair.follower.overview().await.is_ok_and(|it| it.ties.promotion.is_some()) => {
-                return Box::pin(promote(pair, source_is_down)).await;
+                return Box::pin(promote(pair, word)).await;
             }
             Err(error) => return Err(error),
         },
-        (None, true) => match pair.look_for_source(source).await {
-            Ok(()) => (pair.take_what_there_is(source, own.identity).await, true),
-            Err(error) => (pair.do_without(error), false),
+        (None, Word::IsDown | Word::MayGoOn) => match pair.look_for_source(source).await {
+            Ok(()) => (pair.take_what_there_is(source, own.identity, word).await?, true),
+            Err(error) => (pair.go_on_unfenced(error, word).await?, false),
         },
     };
     // Before an application can take their names, and again once no `follow` can free another.
@@ -144,9 +157,11 @@ impl Pair {
         timeout(DOWN_AFTER.mul_f64(1.1), look).await.unwrap_or(Err(why))
     }
 
-    async fn take_what_there_is(&self, source: u64, follower: u64) -> Promotion {
-        let fenced =
-            self.source.change(Change::Fence(follower)).await.map_err(|error| self.do_without(error));
+    async fn take_what_there_is(&self, source: u64, follower: u64, word: Word) -> Result<Promotion, Error> {
+        let fenced = match self.source.change(Change::Fence(follower)).await {
+            Ok(fenced) => Ok(fenced),
+            Err(error) => Err(self.go_on_unfenced(error, word).await?),
+        };
         let drain = async {
             match fenced {
                 Ok(fenced) => self.drain_for_good(&fenced).await.map(Promotion::Whole),
@@ -154,11 +169,55 @@ impl Pair {
             }
         };
         match timeout(LAST_CHANCE, drain).await {
-            Ok(Ok(promotion)) => return promotion,
+            Ok(Ok(promotion)) => return Ok(promotion),
             Ok(Err(error)) => (self.warn)(format!("the source may have more: {error}")),
             Err(_) => {}
         }
-        Promotion::Partial
+        Ok(Promotion::Partial)
+    }
+
+    /// For a source that could not be fenced. One that is cut off stops by itself only if a `follow` was running.
+    async fn go_on_unfenced(&self, why: Error, word: Word) -> Result<Promotion, Error> {
+        if word == Word::MayGoOn {
+            return Ok(self.do_without(why));
+        }
+        let mut last = self.attested().await;
+        let watch = async {
+            while let Ok(Some(before)) = last {
+                sleep(TO_ATTEST / 25).await;
+                last = self.attested().await;
+                if matches!(last, Ok(Some(now)) if now.lapses > before.lapses) {
+                    return true;
+                }
+            }
+            false
+        };
+        if timeout(TO_ATTEST, watch).await.unwrap_or(false) {
+            return Ok(self.do_without(why));
+        }
+        let known = match last {
+            Ok(Some(Attested { noted, reached, .. })) => {
+                format!(
+                    "It last ran at {}, and last reached the source at {}",
+                    words::time(noted),
+                    words::time(reached)
+                )
+            }
+            Ok(None) => "The follower has no record that one has run".into(),
+            Err(error) => format!("The follower cannot say when it last ran: {error}"),
+        };
+        Err(Error::Refused(format!(
+            "nothing is promoted, since the source may go on taking commits that this cluster never gets. It is not fenced \
+             ({why}), and no running `pagefold follow` attests that it has stopped. {known}. Make sure that the source or its \
+             applications are stopped, and add --accept-two-histories"
+        )))
+    }
+
+    async fn attested(&self) -> Result<Option<Attested>, Error> {
+        match self.follower.ask(Request::Attested).await? {
+            Answer::Attested(attested) => Ok(attested),
+            _ => Err(unexpected()),
+        }
     }
 
     /// Takes the last commits of a source that was `fenced`, and seals that fence. Returns the source's date after them.

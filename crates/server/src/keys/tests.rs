@@ -60,6 +60,7 @@ fn records_keep_their_bytes() {
     check_tagged::<crate::fullness::Samples>(ProtocolVersion::V5, "space");
     check_tagged::<crate::echoes::Echo>(ProtocolVersion::V5, "echo");
     check_tagged::<crate::seeding::Witnessed>(ProtocolVersion::V5, "witnessed");
+    check_tagged::<pagefold_protocol::region::Attested>(ProtocolVersion::V7, "region-attested");
     check_tagged::<crate::region::Record>(ProtocolVersion::V5, "region");
     check_tagged::<crate::region::StoredTies>(ProtocolVersion::V6, "region-recovered");
     check_tagged::<Vec<String>>(ProtocolVersion::V5, "reached");

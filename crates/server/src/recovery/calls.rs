@@ -71,6 +71,8 @@ async fn call_cluster<'a>(contacts: &[&'a Contact], groups: &[Vec<DatabaseId>]) 
             outcome = outcomes.into_iter().find(|it| *it != Outcome::Done).unwrap_or(Outcome::Done);
         }
         match outcome {
+            // It has been told nothing, and is running.
+            Outcome::Done if groups.is_empty() => return vec![contact],
             Outcome::Done => return Vec::new(),
             Outcome::Gone => {}
             Outcome::Unknown | Outcome::Silent | Outcome::Original => unknown.push(contact),

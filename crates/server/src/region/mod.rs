@@ -4,6 +4,7 @@
 //! cluster is a follower or is fenced, that owner is read-only for good. When the ties change, it stops and the next reads them again.
 
 mod access;
+mod attested;
 mod copies;
 mod guard;
 mod recovered;

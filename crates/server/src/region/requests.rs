@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use pagefold_access::{Access, Grant};
 use pagefold_format::DatabaseId;
-use pagefold_protocol::Refusal;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::region::{Answer, Change, Overview, Peer, Request, Step};
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use tokio::time::timeout;
 
-use super::{Region, progress};
+use super::{Region, attested, progress};
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::refusal;
@@ -61,6 +61,11 @@ impl Node {
             Request::Undrop(id) => self.undrop_copy(id).await?,
             Request::Abandon(id) => self.abandon_copy(id).await?,
             Request::Vouch(heads) => return Ok(Answer::Unowned(self.vouch(heads).await)),
+            Request::Attest(said) => {
+                self.require_upgrade(ProtocolVersion::V7, "an attestation").await?;
+                attested::note(&self.groups.first(), said, self.archive.trusted_clock().date()).await?;
+            }
+            Request::Attested => return attested::read(&self.groups.first()).await.map(Answer::Attested),
             Request::NoteProgress(through) => progress(&self.groups.first()).set(Some(&through)).await?,
         }
         Ok(Answer::Done)

@@ -92,7 +92,7 @@ fn a_recovery_asks_which_history_is_meant_if_a_promotion_has_lost_what_the_backu
     source.open("shop").run("INSERT INTO t VALUES (2)");
     run(&source.url, &format!("backup --to {backup}"));
     source.kill();
-    run(&follower.url, "promote --source-is-down");
+    run(&follower.url, "promote --source-is-down --accept-two-histories");
     follower.open("shop").run("INSERT INTO t VALUES (4)");
     run(&follower.url, &format!("backup --to {backup}"));
     source.start();

@@ -129,7 +129,7 @@ fn a_promotion_names_a_copy_for_which_the_old_one_has_made_way() {
     copy_without_naming(&source, &follower);
     admin(&follower.url).region_step(&"shop".parse().unwrap(), None, Step::SetAside(None)).unwrap();
     source.kill();
-    run(&follower.url, "promote --source-is-down");
+    run(&follower.url, "promote --source-is-down --accept-two-histories");
     assert_eq!(names(&follower), ["shop"]);
     follower.open("shop").run("INSERT INTO t VALUES (2)");
     assert_eq!(sum(&follower, "shop"), 3);

@@ -150,7 +150,7 @@ fn a_source_that_wakes_after_a_promotion_acknowledges_no_commit_that_was_under_w
     let commit = thread::spawn(move || db.execute_batch("COMMIT"));
     thread::sleep(Duration::from_millis(100));
     source.signal(Signal::STOP);
-    run(&follower.url, "promote --source-is-down");
+    run(&follower.url, "promote --source-is-down --accept-two-histories");
     etcd.signal(Signal::CONT);
     source.signal(Signal::CONT);
     assert!(commit.join().unwrap().is_err());
@@ -217,7 +217,7 @@ fn a_follower_that_has_lost_its_commit_store_is_recovered_only_after_its_promoti
     lose_commit_store(&mut follower);
     assert!(attempt(&follower.url, "recover --yes").unwrap_err().contains("read-only follower"));
     source.kill();
-    run(&follower.url, "promote --source-is-down");
+    run(&follower.url, "promote --source-is-down --accept-two-histories");
     run(&follower.url, "recover --yes");
     afresh(&follower.url).run("INSERT INTO t VALUES (2)");
     source.start();

@@ -1,5 +1,6 @@
 //! A follower takes its source's place, under load.
 
+use pagefold_protocol::region::{Answer, Request};
 use pagefold_tests::{Following, Pagefold, Sql, connect};
 use rusqlite::Connection;
 use serde_json::Value;
@@ -10,7 +11,7 @@ use super::{
     json, now, open, run, verify,
 };
 use crate::rack::Rack;
-use crate::{eventually, uri};
+use crate::{admin, eventually, uri};
 
 fn url_of(rack: &Rack) -> String {
     Vec::from_iter(rack.servers.iter().map(|(server, _)| server.address())).join(",")
@@ -92,9 +93,13 @@ fn a_promotion_without_the_source_says_what_it_has_and_the_rest_can_be_exported(
         source.kill();
     });
     assert_fails(&follower.url, "promote", "--source-is-down");
+    assert_fails(&follower.url, "promote --source-is-down", "--accept-two-histories");
     assert_read_only(&follower.open(NAMES[0]), "DELETE FROM t");
     let promoted: Value =
-        attempt_within("3s", &urls[1], "promote --source-is-down --json").unwrap().parse().unwrap();
+        attempt_within("3s", &urls[1], "promote --source-is-down --accept-two-histories --json")
+            .unwrap()
+            .parse()
+            .unwrap();
     follower.kill();
     follower.start();
     source.start();
@@ -128,6 +133,29 @@ fn a_promotion_without_the_source_says_what_it_has_and_the_rest_can_be_exported(
     }
     assert_eq!(json(&follower.url, "promote"), promoted);
     assert_read_only(&source.open(NAMES[0]), "DELETE FROM t");
+}
+
+#[test]
+fn only_a_follow_that_has_lost_the_source_and_still_runs_attests_that_it_has_stopped() {
+    let [mut source, follower] = [(); 2].map(|()| Pagefold::serve());
+    source.open("shop").run("CREATE TABLE t AS SELECT 1");
+    let attested = || match admin(&follower.url).ask_region(None, Request::Attested).unwrap() {
+        Answer::Attested(attested) => attested,
+        other => panic!("{other:?}"),
+    };
+    let following = Following::start(&source.url, &follower.url);
+    following.catch_up();
+    eventually("it had attested", || attested().is_some());
+    // It is only the command that does not find the source.
+    let elsewhere = Pagefold::serve();
+    assert_fails(&follower.url, &format!("promote --source-is-down --from {}", elsewhere.url), "last ran at");
+
+    source.kill();
+    eventually("the lease had run out", || attested().is_some_and(|it| it.lapses > 0));
+    drop(following);
+    let _too_late = Following::start(&source.url, &follower.url);
+    assert_fails(&follower.url, "promote --source-is-down", "last ran at");
+    assert_read_only(&follower.open("shop"), "DELETE FROM t");
 }
 
 #[test]

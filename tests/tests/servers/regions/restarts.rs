@@ -43,7 +43,7 @@ fn a_source_that_restarts_goes_on_at_the_word_of_follow_or_of_an_operator() {
 
     // A follower that has been forgotten can be promoted for a drill, and the source goes on.
     assert_fails(&follower.url, "promote", "forget this follower");
-    run(&follower.url, "promote --source-is-down");
+    run(&follower.url, "promote --source-is-down --accept-two-histories");
     [&url, &follower.url].into_iter().for_each(|url| write(url));
 }
 
@@ -129,7 +129,7 @@ fn a_source_that_was_paused_all_through_a_promotion_takes_no_writes_when_it_wake
     write(&source.url);
     Following::start(&source.url, &follower.url).catch_up();
     source.signal(Signal::STOP);
-    run(&follower.url, "promote --source-is-down");
+    run(&follower.url, "promote --source-is-down --accept-two-histories");
     source.signal(Signal::CONT);
     assert!(open(&source.url, "shop").execute_batch("DELETE FROM t").is_err());
     assert_fails(&source.url, "status", "region");

@@ -54,7 +54,7 @@ fn a_source_answers_for_no_time_by_which_its_follower_may_have_commits_of_its_ow
         drop(following);
         if is_down {
             source.kill();
-            attempt_within("3s", &follower.url, "promote --source-is-down").unwrap();
+            attempt_within("3s", &follower.url, "promote --source-is-down --accept-two-histories").unwrap();
             source.start();
         } else {
             before = now();

@@ -1,0 +1,35 @@
+# A promotion or a recovery that may leave two histories needs a word of its own
+
+## The problem
+
+`promote --source-is-down` was the operator's word that the source takes no writes. In an outage everybody types it. If the source was only cut off, and no `follow` was running, both regions
+went on acknowledging commits (`regions/unfollowed_source_acknowledges_after_promotion`). `recover --yes` did the same beside a live cluster, and without a terminal `recover` took
+the databases of a cluster that answered, with no word at all.
+
+No system can close this. A cut-off source gets the same messages whether or not its follower was promoted. So it must stop whenever `follow` stops, or go on in both cases.
+Stopping would make every restart of `follow` an outage of the first region. That is why the operator's word is an assumption in the promises. What we can do is ask for that word only when nothing else can be known, and name its price.
+
+## The options for `promote`
+
+| option | result |
+| --- | --- |
+| Always ask for a second option. | It would be typed as blindly as the first, and a script that follows the manual would break though it is safe. |
+| Go by the age of the follower's progress. | It stands still both when the source is lost and when `follow` has ended. |
+| Have `follow` leave a note when it ends. | A killed one leaves none, and closes its connections all the same. |
+| **Have a running `follow` attest, twice a second, how long the source has not heard it.** | Chosen, and the only one built. |
+
+A `follow` attests only if it has been in touch itself, so one that starts after the loss says nothing. The follower counts the attestations of more than 11 s, and `promote` must see that count rise. So an old word is worth nothing, and no two clocks are compared.
+
+With two of them, one may be cut off early while the other goes on and then ends, which frees the source. So only one that was within 5 s of the last to reach the source counts, by the source's own date.
+We first thought of comparing the follower's dates. An attestation that waits out a restart of the follower would then have made all later ones look early.
+
+It also catches a case that we had not listed: `promote` can't reach the source, for a wrong `--from` or token, while `follow` still does.
+
+**What is left.** The attestation is wrong if somebody has since told the source that its follower was not promoted, or if a second `follow` reaches the source and not the follower.
+
+## `recover`
+
+It needs `--accept-two-histories`, or an answer at a terminal, unless every other server on its pack store is known to have ended. `--yes` now only keeps it from asking.
+
+We wanted the same for `--from`, whose cluster may be live too. That was not done. A backup does not say whether its cluster is running, so every recovery from one would need the option. The recorded checks of the promises,
+which we don't edit, recover a backup into a fresh server with `--yes` or with no option, as a drill does. Such a recovery takes nothing from the old cluster. It gives two histories only if applications are then sent to both, and the manual says so.
