@@ -6,6 +6,7 @@ and says to recover without --from. The backup's copy can then be had beside the
 
 Cause: a server takes layers that are not copies of its own only if they are whole (`Run::agrees` in history/src/checkpoint/compare.rs), since
 whoever hands them in could have damaged them."""
+import json, os, shutil, time
 from lib import *
 
 old = server('data')

@@ -5,6 +5,7 @@ It starts an hour behind, and the date is then put right. A database with a wind
 The control's date was always right. A very first start in 1970 does the same, by decades. Nothing is lost.
 
 Cause: a start takes the tally of time back to the date (`unless_ahead` in history/src/clock.rs), since it may be the tally that is wrong."""
+import time
 from lib import *
 
 library, set_offset = wrong_clock()

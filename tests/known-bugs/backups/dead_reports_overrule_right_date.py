@@ -3,6 +3,7 @@
 
 It refuses the present as the future, and dates its commits before the outage's end, for good. Nothing is deleted.
 With CONTROL=1 the date is put right before the server starts. It needs etcd."""
+import os, subprocess, time
 from lib import *
 
 library, set_offset = wrong_clock()

@@ -2,6 +2,7 @@
 """After a repair of a lost pack store and a later recovery in place, dropping a fork makes every `recover` fail, and release nothing.
 
 `control` keeps the pack store."""
+import shutil, sys
 from lib import *
 
 start = lambda folder: server(folder, '--packs', TMP + '/packs')

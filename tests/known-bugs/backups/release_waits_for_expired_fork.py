@@ -4,6 +4,7 @@ That takes a held database whose checkpoint is older than the end of the drop.
 
 Cause: adopting the held database sets the server's count of time back, by which `database_in` in server/src/recovery/borrowers.rs then judges.
 `control` leaves the hold out."""
+import sys, time
 from lib import *
 
 first = server('first', '--packs', TMP + '/packs')

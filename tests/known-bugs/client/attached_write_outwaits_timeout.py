@@ -4,6 +4,7 @@
 The control has steps that change no schema. The wait in a main database is printed too.
 Cause: SQLite starts the busy handler afresh for each try. This one really sleeps, so the time so far can't be taken out of it.
 """
+import sqlite3, time
 from lib import *
 
 serve()

@@ -3,6 +3,7 @@
 
 Cause: it asserts that a statement which began with the profile event on ends with it on, and the extension turns that event on.
 """
+import os, signal
 from lib import *
 use_sqlite('SQLITE_WITH_DEBUG')
 serve()

@@ -5,6 +5,7 @@ Cause: SQLite drops the savepoint before it lets FTS5 write what it has kept bac
 """
 import os
 os.environ.update(PAGEFOLD_TIMEOUT='2s', PAGEFOLD_CACHE='16KiB')
+import signal
 from lib import *
 server = serve('--force-rows')
 elsewhere('notes', 'CREATE VIRTUAL TABLE f USING fts5(body)',

@@ -5,6 +5,7 @@ So is adding a column with a CHECK to a table whose name begins with a digit, fo
 It takes a plain BEGIN and a read first, in a process that has written before, within 2 s of a server's restart or of other writers.
 Cause: its file is padded, and stays so under the lock.
 """
+import signal
 from lib import *
 
 server = serve()

@@ -4,6 +4,7 @@
 Nothing is saved. The control attaches the file first, and gives up the lock that it then has.
 Cause: such a build can be told busy only at xLock(EXCLUSIVE), and the spill has made that call already.
 """
+import os
 from lib import *
 use_sqlite('SQLITE_WITH_DEBUG')
 

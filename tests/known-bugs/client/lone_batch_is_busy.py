@@ -5,6 +5,7 @@ It takes a server that has restarted (or a move, or a failover), or two other wr
 It shows with `writers=one` too, as under `pagefold run`. On a local file the job succeeds.
 Cause: the file is padded, and the owner renumbers the batch's new pages, so SQLite's cache is of no version.
 """
+import signal, sqlite3
 from lib import *
 
 server = serve()

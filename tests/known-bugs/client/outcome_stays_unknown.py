@@ -7,6 +7,7 @@
 The control is stopped for as long, and commits.
 Cause: the question needs a valid token and a database that can be opened, and is answered from the commits since the transaction's snapshot.
 """
+import os, signal, time
 from lib import *
 open(TMP + '/trusted', 'w').write(pf('token', 'keygen', TMP + '/key').stdout)
 token = lambda *more: pf('token', '--key', TMP + '/key', '--database', '*', '--access', 'admin', *more).stdout.strip()

@@ -7,6 +7,7 @@ Nothing is lost. Breaks promise 7 ("A damaged disk counts as an old or empty one
 
 Cause: a store's pages are checked only before a start (cluster/src/etcd/structure.rs), and etcd sends the file as it is.
 """
+import os, time
 from lib import *
 import struct
 

@@ -3,6 +3,7 @@
 
 Ceph is made full by lowering its ratio. With a second argument, `control`, it is not.
 """
+import sys
 from lib import *
 
 site = Site([dict(VOTER, server=True, osds=1)] * 3)

@@ -7,6 +7,7 @@ Breaks "a cell that is down takes only its own databases with it" (docs/deploy.m
 Cause: an upload keeps its charges while a pack is put (server/src/owner/stage.rs), and the memory is the tenant's for all cells.
 With a second argument, `control`, nothing is paused.
 """
+import os, signal, sqlite3, subprocess, sys, time
 from lib import *
 import json
 

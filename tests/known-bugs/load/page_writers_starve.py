@@ -7,6 +7,7 @@ its trees (`ByLosses` and `TreeEscalation` in crates/sequencer). Their line then
 
 In the control all go by rows.
 """
+import os, sqlite3, subprocess, sys, time
 from lib import *
 import json, random
 

@@ -5,6 +5,7 @@ One server has databases of all three. Two cells have a small S3 each, which is 
 In the control, only one of them has filled the log.
 Cause: `Archive::used` in crates/history/src/archive.rs leaves out only the fullest of the other cells, so that memory has a bound.
 """
+import os, signal, sqlite3
 from lib import *
 import json
 

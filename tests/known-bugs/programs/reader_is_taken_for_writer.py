@@ -5,6 +5,7 @@ That happens once to each first statement with which all of the process's earlie
 On a local file in WAL mode (the control) it does not wait.
 Cause: such a transaction waits its turn before it reads, so that its write can't be overtaken. Nothing says beforehand that it won't write.
 """
+import os, time
 from lib import *
 
 serve()

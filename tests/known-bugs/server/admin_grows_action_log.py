@@ -4,6 +4,7 @@
 Here it sets the same window again and again, until the log is several times what its one database's history may take.
 Cause: each action is stored before it is looked at, is kept for good, and counts against no limit.
 """
+import os
 from lib import *
 
 LIMIT, ACTIONS = 16 << 10, 500

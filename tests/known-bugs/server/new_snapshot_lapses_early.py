@@ -4,6 +4,7 @@
 Cause: a new snapshot has only the owner's brief pin, of 8 s (server/src/pins.rs, GRACE). Its client asks for a real one after 2 to 4 s (client/src/net/pins.rs).
 With a second argument, `control`, the same pause begins 5 s later.
 """
+import os, signal, subprocess, sys, time
 from lib import *
 
 serve(7956)

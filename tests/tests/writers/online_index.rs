@@ -367,6 +367,7 @@ fn an_index_forgets_the_overflow_pages_of_a_row_that_has_changed_tables() {
     let script = pagefold_tests::repository()
         .join("tests/tests/writers/moved_row/online_index_takes_other_tables_row.py");
     let mut python = std::process::Command::new("/usr/bin/python3");
+    python.env("PYTHONPATH", pagefold_tests::repository().join("tests"));
     python.arg("-B").arg(script).arg(pagefold_tests::binary().parent().unwrap());
     let run = (0..10).map(|_| python.output().unwrap()).find(|run| run.status.code() != NOT_REACHED);
     assert!(run.as_ref().expect("the commits never fell into three rounds").status.success(), "{run:?}");

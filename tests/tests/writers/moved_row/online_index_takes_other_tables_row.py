@@ -11,7 +11,11 @@ import json
 import os
 import time
 
-from lib import CONTROL, SERIES, Link, connect, elsewhere, failed, need, serve, verdict
+from rig.connections import SERIES, failed
+from rig.lone import connect, elsewhere
+from rig.network import Link
+from rig.programs import serve
+from rig.script import CONTROL, need, verdict
 
 server = serve()
 db = connect("db", "&writers=one", check_same_thread=False)

@@ -1,0 +1,62 @@
+"""For scripts about a source with its follower or its backup."""
+
+import json
+import os
+import shutil
+import tempfile
+import time
+
+from .by_url import elsewhere, follow, names, say, serve, write
+from .clocks import now
+from .processes import kill_tree
+from .programs import free_address
+from .script import TMP, give_up, wait_for
+
+BACKUP = TMP + "/backup"
+
+
+def regions(*databases):
+    source, follower = serve("source", free_address()), serve("follower", free_address())
+    for name in databases:
+        make(source, name)
+    return source, follower
+
+
+def make(cluster, name, number=1):
+    write(cluster.url, name, "CREATE TABLE IF NOT EXISTS t(a)", f"INSERT INTO t VALUES ({number})")
+
+
+def state(cluster):
+    """Each live database's sum, and the names of the dropped ones."""
+    sums = {name: elsewhere(cluster.url, name, "SELECT sum(a) FROM t") for name in names(cluster.url)}
+    return sums, names(cluster.url, "--dropped")
+
+
+def lose(cluster, folder, part="commits"):
+    kill_tree(cluster)
+    shutil.rmtree(f"{TMP}/{folder}/{part}")
+    return serve(folder, cluster.address)
+
+
+def caught_up(following, seconds=40):
+    """Waits until a `follow --json` has all up to now."""
+    moment = now()
+
+    def lines():
+        return [json.loads(it) for it in following.said().splitlines() if it.startswith("{") and it.endswith("}")]
+
+    return wait_for(lambda: any((it.get("through") or "") > moment and not it["copying"] for it in lines()), seconds)
+
+
+def sync(source, follower, *more):
+    """Runs `follow` until it has caught up."""
+    following = follow(source.url, follower.url, "--json", *more)
+    caught_up(following) or give_up("follow did not catch up: " + following.said()[-800:])
+    time.sleep(1.5)
+    kill_tree(following)
+
+
+def restored():
+    """Recovers the backup into a new server. Gives the command's outcome, and the server."""
+    fresh = serve(os.path.basename(tempfile.mktemp(dir=TMP)))
+    return say(fresh.url, "recover", "--from", BACKUP), fresh
