@@ -1,1 +1,1 @@
-"""What the scripts in tests/known-bugs and tests/scenarios share. README.md says which module has what."""
+"""What the scripts of bugs share. README.md says which module has what."""

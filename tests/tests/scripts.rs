@@ -15,9 +15,8 @@ use pagefold_tests::{binary, repository, skip};
 const SLOW_FOLDERS: [&str; 2] = ["cluster", "load"];
 
 /// What in a script asks for another build, the variable that then names its folder, and what makes it.
-const BUILDS: [(&[&str], &str, &[&str]); 6] = [
+const BUILDS: [(&[&str], &str, &[&str]); 5] = [
     (&["PREVIOUS", "previous("], "PREVIOUS", &["build-previous-release"]),
-    (&["OLD_BIN"], "OLD_BIN", &["build-previous-release", "4"]),
     (&["SQLITE_WITH_DEBUG"], "SQLITE_WITH_DEBUG", &["build-sqlite", "3.44.0-debug"]),
     (&["SQLITE_3_44"], "SQLITE_3_44", &["build-sqlite", "3.44.0"]),
     (&["SQLITE_3_51"], "SQLITE_3_51", &["build-sqlite", "3.51.3"]),
@@ -119,10 +118,8 @@ impl Script {
         for (name, _) in env::vars().filter(|(name, _)| name.starts_with("PAGEFOLD_")) {
             command.env_remove(name);
         }
-        command.env("PAGEFOLD_CLIENTS", repository().join("clients"));
-        command.env("CLIENT_PACKAGES", repository().join("target/clients"));
-        let library = fs::read_to_string(self.path.with_file_name("lib.py")).unwrap_or_default();
-        let source = fs::read_to_string(&self.path).unwrap() + &library;
+        command.env("PYTHONPATH", repository().join("tests"));
+        let source = fs::read_to_string(&self.path).unwrap();
         for (words, variable, builder) in BUILDS {
             if words.iter().any(|word| source.contains(word)) {
                 command.env(variable, build(builder)?);
