@@ -7,8 +7,11 @@ import sqlite3
 
 from . import etcd as members
 from .connections import connect, load_extension
-from .programs import free_port, pf, serve_at, tell
+from .processes import call
+from .programs import extension, free_port, pf, serve_at, tell
 from .script import TMP, succeeded
+
+_TABLE = "CREATE TABLE IF NOT EXISTS t(id INTEGER PRIMARY KEY, text, filling)"
 
 load_extension()
 
@@ -45,7 +48,7 @@ def run(name, *statements):
 def add_rows(name, count, text="row", size=200):
     """Makes one commit for each row, and returns the last version."""
     insert = f"INSERT INTO t VALUES (NULL, '{text}', randomblob({size}))"
-    return run(name, "CREATE TABLE IF NOT EXISTS t(id INTEGER PRIMARY KEY, text, filling)", *[insert] * count)
+    return run(name, _TABLE, *[insert] * count)
 
 
 def ask(name, sql="SELECT count(*) FROM t", extra=""):
@@ -60,3 +63,9 @@ def ask(name, sql="SELECT count(*) FROM t", extra=""):
 def packs(folder):
     """The packs under a pack store or a backup, oldest first."""
     return sorted(glob.glob(folder + "/*/*/*.pack"), key=os.path.getmtime)
+
+
+def add_rows_by(library, name, count):
+    """As `add_rows`, for a writer that goes by a library of `wrong_clock` too."""
+    shell = ["sqlite3", "-bail", ":memory:", ".load " + extension(), f".open file:{name}?vfs=pagefold"]
+    succeeded(call([*shell, _TABLE, *["INSERT INTO t VALUES (NULL, 'row', '')"] * count], LD_PRELOAD=library))
