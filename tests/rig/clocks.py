@@ -7,6 +7,7 @@ import tempfile
 import time
 
 from .processes import sh
+from .programs import serve_at
 from .script import TMP
 
 _EPOCH = datetime.datetime(1970, 1, 1)
@@ -42,6 +43,13 @@ def wrong_clock():
             file.write(int(seconds).to_bytes(8, sys.byteorder, signed=True))
 
     return library, set_shift
+
+
+def serve_with_own_clock(port, *more, at_start=0, **options):
+    """Starts a server whose date can be shifted. Returns it, and a function that sets the shift in seconds."""
+    library, set_shift = wrong_clock()
+    set_shift(at_start)
+    return serve_at(port, *more, env=dict(os.environ, LD_PRELOAD=library), **options), set_shift
 
 
 def reboot():

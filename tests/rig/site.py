@@ -12,11 +12,10 @@ import time
 import urllib.request
 
 from . import processes
-from .clocks import wrong_clock
 from .connections import prelude
 from .network import add_machine, own_network
 from .processes import run, sh
-from .programs import command, serve_at
+from .programs import command
 from .script import TMP, cleanups, give_up, give_up_if_terminated, succeeded, wait_for
 
 own_network()
@@ -90,13 +89,6 @@ def put(name, *values):
 def rows(name, limit=30):
     """The values in a database's table t, as a new process reads them, or None."""
     return sql(name, "SELECT coalesce(group_concat(a), '') FROM t", limit=limit)
-
-
-def serve_with_own_clock(port, *more, at_start=0, **options):
-    """Starts a server whose date can be shifted. Returns it, and a function that sets the shift in seconds."""
-    library, set_shift = wrong_clock()
-    set_shift(at_start)
-    return serve_at(port, *more, env=dict(os.environ, LD_PRELOAD=library), **options), set_shift
 
 
 def remove_record(path, key):
