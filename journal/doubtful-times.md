@@ -1,5 +1,7 @@
 # A doubtful time is refused
 
+The cases that this entry leaves open were later closed by [a second clock](two-clocks.md).
+
 ## The problem
 
 Four known issues came from taking one machine's date at its word. In the worst, `read_in_glitch_drags_commits`, a lone server's date was a year ahead

@@ -23,7 +23,7 @@ def start(n):
 set_offset(-3600)
 servers = [start(n) for n in range(3)]
 os.environ['PAGEFOLD_URL'] = 'pagefold://' + ','.join(addresses)
-add_rows('shop', 1)
+add_rows_by(library, 'shop', 1)
 for p in servers:
     stop(p)
 reboot()

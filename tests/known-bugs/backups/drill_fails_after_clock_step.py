@@ -11,7 +11,7 @@ from lib import *
 library, set_offset = wrong_clock()
 set_offset(-600)
 server('data', LD_PRELOAD=library)
-add_rows('shop', 5), add_rows('control', 5)
+add_rows_by(library, 'shop', 5), add_rows_by(library, 'control', 5)
 set_offset(0)
 add_rows('control', 1)
 when = moment()

@@ -63,12 +63,15 @@ pub struct Objection {
     first: u64,
     last: u64,
     pub is_local: bool,
+    /// Whether a confirmation from just before spoke against it, and none since has spoken for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_outweighed: bool,
 }
 
 impl Objection {
     pub fn new(now: Look, lead: i64, source: Source) -> Self {
         let (boot, course, is_local) = (now.boot, now.course(), source == Source::Local);
-        Self { boot, course, lead, first: now.count, last: now.count, is_local }
+        Self { boot, course, lead, first: now.count, last: now.count, is_local, was_outweighed: false }
     }
 
     /// Whether both are against the same course.
@@ -78,7 +81,8 @@ impl Objection {
 
     /// One for both, if they say the same.
     pub fn and(self, other: Self) -> Option<Self> {
-        let is_alike = self.is_local == other.is_local && self.lead.signum() == other.lead.signum();
+        let is_alike = (self.is_local, self.was_outweighed) == (other.is_local, other.was_outweighed)
+            && self.lead.signum() == other.lead.signum();
         (is_alike && self.shares_course(other)).then(|| Self {
             lead: std::cmp::min_by_key(self.lead, other.lead, |lead| lead.unsigned_abs()),
             first: self.first.min(other.first),
@@ -104,14 +108,12 @@ impl Confirmation {
         AGREEMENT.as_micros() as u64 + count.abs_diff(self.look.count) / DRIFT
     }
 
-    /// Whether it allows for the owner's date, and not for the writers'.
-    fn refutes(&self, it: &Objection) -> bool {
+    /// Whether it allows for the owner's date, and whether for the writers'. `None` if it says nothing of them.
+    fn allows(&self, it: &Objection) -> Option<[bool; 2]> {
         let slack = self.slack(it.first).max(self.slack(it.last));
         let allows = |course: i64| course.abs_diff(self.look.course()) <= slack;
-        self.speaks_against(it.is_local)
-            && self.look.boot == it.boot
-            && allows(it.course)
-            && !allows(it.course.saturating_add(it.lead))
+        (self.speaks_against(it.is_local) && self.look.boot == it.boot)
+            .then(|| [it.course, it.course.saturating_add(it.lead)].map(allows))
     }
 
     fn lasts_until(&self, count: u64) -> bool {
@@ -139,14 +141,23 @@ impl Confirmations {
         self.0.extract_if(.., |it| it.source == source).count() > 0
     }
 
-    /// Whether a machine has borne the date out since an objection, which settles it.
-    pub fn overturn(&self, objection: &Objection) -> bool {
-        self.0.iter().any(|it| it.look.count >= objection.last && it.refutes(objection))
+    /// What is left of an objection after the confirmations since. One that bears the owner out against the writers overturns it.
+    ///
+    /// If the writers are contradicted both before and after, it does not matter that all other dates have stepped in between.
+    pub fn weigh(&self, mut objection: Objection) -> Option<Objection> {
+        for later in self.0.iter().filter(move |it| it.look.count >= objection.last) {
+            match later.allows(&objection) {
+                Some([owner, false]) if owner || objection.was_outweighed => return None,
+                Some([_, true]) => objection.was_outweighed = false,
+                Some(_) | None => {}
+            }
+        }
+        Some(objection)
     }
 
-    /// The same, or shortly before it. That stands only as long as the machine does not retract it.
+    /// Whether a machine bore the owner out shortly before an objection. That stands only until the machine retracts it.
     pub fn outweigh(&self, objection: &Objection) -> bool {
-        self.0.iter().any(|it| it.lasts_until(objection.last) && it.refutes(objection))
+        self.0.iter().any(|it| it.lasts_until(objection.last) && it.allows(objection) == Some([true, false]))
     }
 
     /// A time that has come, if another machine has just confirmed the date.

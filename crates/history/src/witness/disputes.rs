@@ -182,11 +182,12 @@ impl Judge {
             self.reached = self.reached.max(confirmations.reached(now).unwrap_or_default().min(dated));
             return None;
         };
-        let objection = Objection::new(now, lead, writer.source);
+        let mut objection = Objection::new(now, lead, writer.source);
+        let is_outweighed = confirmations.outweigh(&objection);
+        objection.was_outweighed = is_outweighed;
         let times =
             Misdated { after: writer.earliest.max(self.reached).min(dated), until: writer.latest.max(dated) };
         let dispute = Dispute { times, newest: dated, objection: Some(objection) };
-        let is_outweighed = confirmations.outweigh(&objection);
         let is_disputed = !(is_outweighed || lead.unsigned_abs() > micros(MOST_DISAGREEMENT) && is_agreed());
         self.quiet_since = now.count;
         if is_disputed {
@@ -204,17 +205,20 @@ impl Judge {
 
     /// Ends the disputes that have been decided since, and begins those whose confirmation has been retracted.
     pub fn review(&mut self, confirmations: &Confirmations) {
-        let is_overturned = |it: &Dispute| it.objection.is_some_and(|it| confirmations.overturn(&it));
-        self.outweighed.retain(|it| !is_overturned(it));
+        let weigh = |it: &Dispute| match it.objection {
+            Some(objection) => Some(Dispute { objection: Some(confirmations.weigh(objection)?), ..*it }),
+            None => Some(*it),
+        };
+        self.outweighed = self.outweighed.iter().filter_map(weigh).collect();
         let is_bare = |it: &mut Dispute| !it.objection.is_some_and(|it| confirmations.outweigh(&it));
         self.outweighed.extract_if(.., is_bare).for_each(|it| self.disputes.add(it));
 
         // Whoever was right, the commits had been made by the time of a later confirmation.
-        let cut = |it: &Dispute| {
+        let cut = |it: Dispute| {
             let passed = confirmations.passed(self.quiet_since, it.objection.is_some_and(|it| it.is_local));
             it.within(Timestamp(0), passed.map_or(it.times.until, |passed| passed.max(it.newest)))
         };
-        let left = || self.disputes.list.iter().filter(|it| !is_overturned(it)).filter_map(cut);
+        let left = || self.disputes.list.iter().filter_map(weigh).filter_map(cut);
         if !left().eq(self.disputes.list.iter().copied()) {
             let left = left().collect();
             self.disputes.replace(left);

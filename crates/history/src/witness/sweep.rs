@@ -25,6 +25,8 @@ enum Wrong {
     Writers,
     /// Each commit names any date and any machine.
     Liars,
+    /// The same, while the servers' dates step together now and then. The true time is theirs.
+    LiarsAmidSteps,
     /// A server or a writer, one at a time.
     Either,
     /// A server and a writer at once, by different amounts.
@@ -127,6 +129,12 @@ fn history(rng: &mut Rng, wrong: Wrong, servers: usize, writers: usize) -> (Vec<
                 *rng.choice(&mut writers).unwrap() = error(rng);
             }
         }
+        if wrong == Wrong::LiarsAmidSteps && rng.u8(..20) == 0 {
+            // No lie has this size. One that a step makes true looks just like a right writer of a frozen owner.
+            let step = rng.i64(3 * SECOND..6 * SECOND);
+            servers.iter_mut().for_each(|it| it.missed += step);
+            now += step;
+        }
         // The next owner has only what was logged, and a server that has restarted has no confirmation.
         let fails_over = rng.u8(..100) == 0;
         if fails_over {
@@ -141,8 +149,10 @@ fn history(rng: &mut Rng, wrong: Wrong, servers: usize, writers: usize) -> (Vec<
         let (look, writer, delays) =
             (servers[owner].look(now), rng.usize(..writers.len()), [delay(rng), delay(rng)]);
         let (shown, source) = match wrong {
-            Wrong::Liars if rng.bool() => (now + error(rng), Source::Local),
-            Wrong::Liars => (now + error(rng) * rng.i64(0..2), Source::Writer(rng.u64(..4))),
+            Wrong::Liars | Wrong::LiarsAmidSteps if rng.bool() => (now + error(rng), Source::Local),
+            Wrong::Liars | Wrong::LiarsAmidSteps => {
+                (now + error(rng) * rng.i64(0..2), Source::Writer(rng.u64(..4)))
+            }
             _ => (now + writers[writer], Source::Writer(writer as u64)),
         };
         let [earliest, latest] = [shown - delays[0], shown + delays[1]].map(|it| Timestamp(it as u64));
@@ -211,7 +221,7 @@ fn one_wrong_clock_at_a_time_gives_no_wrong_answer() {
 
 #[test]
 fn no_writer_bars_a_time_while_servers_bear_each_other_out() {
-    for wrong in [Wrong::Writers, Wrong::Liars] {
+    for wrong in [Wrong::Writers, Wrong::Liars, Wrong::LiarsAmidSteps] {
         for (servers, writers) in SHAPES {
             let counts = sweep(wrong, servers, writers);
             assert!(counts.wrong == 0 && (counts.refused == 0 || servers == 1));

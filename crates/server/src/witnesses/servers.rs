@@ -18,7 +18,8 @@ const TICK: Duration = Duration::from_millis(500);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 /// A confirmation lasts for more than two of these.
 const RENEW_AFTER: Duration = Duration::from_secs(120);
-const RETRY_AFTER: Duration = Duration::from_secs(20);
+/// The pause after a try that has failed doubles up to this.
+const RETRY_AFTER: Duration = Duration::from_secs(30);
 /// A machine whose clock has been seen to be ahead confirms nothing for so long. A report that is held up could hide its lead.
 const DISTRUST: Duration = Duration::from_secs(20);
 
@@ -33,7 +34,7 @@ struct Comparer<'a> {
 /// Runs until it is cancelled.
 pub async fn keep_confirming(address: &str, members: &Members, archive: &Archive) {
     let mut comparer = Comparer { own: machine(address), members, archive, ahead: BTreeMap::new() };
-    let (mut due, mut course, mut last) = (Instant::now(), 0, None);
+    let (mut due, mut pause, mut course, mut last) = (Instant::now(), TICK, 0, None);
     loop {
         sleep(TICK).await;
         let Some((_, mut reports)) = members.reports() else { continue };
@@ -42,13 +43,14 @@ pub async fn keep_confirming(address: &str, members: &Members, archive: &Archive
         let has_changed =
             u128::from(OtherServers(archive).course().abs_diff(course)) > AGREEMENT.as_micros() / 2;
         if has_lost_one || has_changed {
-            (due, course) = (Instant::now(), OtherServers(archive).course());
+            (due, pause, course) = (Instant::now(), TICK, OtherServers(archive).course());
         }
         // Dead servers' reports stay the same, and are not worth another try.
         if due <= Instant::now() && !reports.is_empty() && last.as_ref() != Some(&reports) {
             let machines = BTreeSet::from_iter(reports.keys().map(|server| machine(server))).len();
             let confirming = comparer.compare(machines.min(MOST_CONFIRMING)).await;
-            due = Instant::now() + if confirming > 0 { RENEW_AFTER } else { RETRY_AFTER };
+            due = Instant::now() + if confirming > 0 { RENEW_AFTER } else { pause };
+            pause = if confirming > 0 { TICK } else { RETRY_AFTER.min(pause * 2) };
             last = Some(reports);
         }
     }
@@ -92,6 +94,7 @@ impl Comparer<'_> {
                 {
                     // By now its clock shows what it reported, and at most the report's age more.
                     let is_near = lead(date, reported).max(lead(reported, date) + age) <= AGREEMENT;
+                    tracing::debug!(server, ahead = ?lead(reported, date), behind = ?lead(date, reported), ?age, "compared clocks");
                     if is_near && !self.ahead.contains_key(&machine(server)) {
                         OtherServers(self.archive).confirm(machine(server));
                         confirming.insert(machine(server));
