@@ -17,7 +17,7 @@ BEGIN, PREFETCH, LOOK_UP, ADVISORY_LOCK, COMMIT = 0, 2, 3, 5, 7
 BEGIN_WRITING, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK = 12, 13, 14, 15
 LOCK, COMMIT_LOCKED, CONFIRM_RESERVATION = 17, 18, 20
 #: Each counts as a `COMMIT`.
-COMMIT_FROM, COMMIT_BY = 33, 35
+COMMIT_FROM, COMMIT_BY, COMMIT_DATED = 33, 35, 36
 #: A thread sends this by the clock while a lock is held, and again if it fails. It is no step of the transaction.
 #: The first form is for a server whose version is not known yet.
 RECLAIMS = (22, 23)
@@ -143,7 +143,7 @@ class Link:
 def kind_of(body):
     """The variant of a transaction's request, which follows three numbers: its own, a database and a handle."""
     ends = [at for at, byte in enumerate(body[:32]) if byte < 0x80]
-    return COMMIT if body[ends[3]] in (COMMIT_FROM, COMMIT_BY) else body[ends[3]]
+    return COMMIT if body[ends[3]] in (COMMIT_FROM, COMMIT_BY, COMMIT_DATED) else body[ends[3]]
 
 
 def takes_snapshot(body):
