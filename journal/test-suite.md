@@ -113,3 +113,41 @@ The longest path is now Ceph's group, most of whose processor time goes to the `
 [guard-suspicions.md](guard-suspicions.md) has the test of the guard.
 
 `scripts/count-core` crashed because it named a module that had gone. CI now runs it.
+
+## From 27 minutes towards 15
+
+On aebd363 a new clone took 27 minutes: four builds, then nextest, whose 37,100 slot-seconds filled its 48 slots for 805 s, and only then 437 scripts of bugs, 16 at a time, for about 470 s.
+The machine had a load of 50 to 180 throughout this work. So the figures below are processor seconds, counted for a test and all its descendants by `perf stat`, and **the gains are computed from those, not timed.**
+
+| change | what it gains by itself, on 32 idle cores |
+| --- | --- |
+| The scripts are tests of nextest, and run beside the others in 16 slots of their own. | About 470 s. 400 of them took 5,965 s on the loaded machine, but only 1,231 s of processor time: three cores for as long as the other tests last. |
+| One earlier release is built instead of two, and the tests don't wait for it. | About 50 s: our own crates take 956 s of processor time in one build of the programs, and its dependencies come on top. |
+| Clippy and the linters run beside the builds, and not beside the tests. | Little time. They take cores that the builds leave idle, and no longer compete with clusters. |
+| The SQLite of `failed_requests` has `-O2`, and is compiled beside the builds, which takes 49 s of one core. | Not measured against the old one. SQLite is now a tenth of a trial's processor time, and the kernel a third. |
+| Each of a trial's four ways is a test. | Three slots are no longer held until the slowest way has ended. One way of `fts5` takes 81 to 98 s of processor time. |
+
+`scripts/test merge` leaves out about 180 of the 3,333 tests: Ceph and the supervisors, the long replays, three ways of each trial, and the scripts with whole machines. The rest computes to under five minutes.
+
+### What was not done, and why
+
+| option | why not |
+| --- | --- |
+| the scripts in the same 48 slots as the other tests | Built first (c7d13e35). A slot stands for two thirds of a core, and a script uses a fifth, so they would add some 130 s in which cores are idle. |
+| `opt-level = 3` for `format`, `bytecode`, `validator` and SQLite | We had guessed that the replays spend their time there. The profile of `interleaved_rows` is flat: the kernel 19%, SQLite 13%, libc 10%, `format` 6%, `bytecode` 4%. The 24 replays take about 1,300 s of processor time, so a third off that quarter is 3 s of the run. Compiling those crates so, twice, would cost more. It was not built. |
+| a test for each range of seeds | The longest replay takes 129 s of processor time on three threads, and starts first, so it is not what the run ends by waiting for. And each replay asserts that its seeds together reach rare paths, which a smaller range may not. |
+| polling Ceph over one connection | The section above blames the rigs, wrongly. It is the supervisors that poll, through a short Python program (32% of one test of `racks`), while `ceph` itself takes 22%. These tests last as long as Ceph takes to settle. A lasting session would change how the guard of the OSDs learns that a map is fresh, which is too much risk for a test's sake. |
+| one build for the programs and the tests | It would save about 50 s. The programs under test would then have tokio's `test-util`, with its clock that can be paused, and so differ from the shipped ones. That and Unicode tables in `regex-syntax` are the only features that differ. |
+
+### One library for the scripts
+
+Nineteen copies of `lib.py` had 4,596 lines. `serve` had seven signatures, and `must`, `need`, `put`, `run` and `spawn` each meant several things. One set of names would have meant rewriting 450 scripts, each of which
+is evidence of a bug. So `tests/rig` has each piece of logic once, and thin modules keep the signatures of each kind of scene. A thread's error still ends only those scripts that it ended before.
+Three libraries for a wrong date became one. The harness, and no longer each library, takes `PAGEFOLD_*` out of a script's environment.
+
+`operator/retirement_fills_successor` could not set its scene in 13 runs while the disk was over 80% full, with the old library and programs too. It passed 18 times on an emptier disk, and once on a tmpfs. We first blamed a race with the start of etcd, but a
+pause there changed nothing. It needs a new database in the cell on that disk, and the likely cause is that a nearly full cell gets none.
+
+### Benchmarks that were deleted
+
+aebd363 still has `scripts/compare-postgres`, `tls-cost`, `audit-costs` and `bench-creation`, and the experiments `large`, `neighbours`, `recovery` and `servers`. Other entries quote their figures.
