@@ -267,3 +267,9 @@ its list. The second took the third id after the stored sequence, where SQLite g
 It also found the cure incomplete, since only a statement whose id SQLite picks was compared. One that *gives* its id overwrites the sequence too. Beside a writer who raised the sequence by 9,
 an addition of 2 and an id 10 above it left it 10 higher and not 11, in all 7 of 600 attempts that had lost just that change. The comparison is now made for every sequence that a statement may raise.
 The replay with false hints then passed with 36 new seeds, from 47000 on.
+
+## An assumption
+
+The known issues had a bold line with no instance: that a disagreement between a dry run and SQLite could hide a conflict. A VFS sees pages and not rows. So the check can prove that
+SQLite read no page which the dry run did not, and wrote just the predicted rows, but not which rows of a shared page SQLite looked at. Only validation by pages does without that trust, and
+`pagefold set NAME validation pages` chooses it. No bug is open there, so the line is now an assumption of promise 2.
