@@ -19,3 +19,10 @@ copy's table of functions, by `RTLD_NODELETE`. That costs one mapping for each c
 **The tests.** `scripts/install-newest-clients` takes Python and Node from conda-forge, since Debian 12 has no newer, and the drivers from PyPI and npm with no bound on their
 versions. It installs anew each day, so a new release can fail the suite with no change of ours. That is its purpose. Without micromamba those tests are listed as skipped.
 The first run had Python 3.15.1, Django 6.1.4, SQLAlchemy 2.1.11, Node 26.10, better-sqlite3 13.3 and TypeORM 1.1.4.
+
+## Tried independently
+
+Nine programs ran with no `autocommit` and with each value, on Python 3.15. One lost a confirmed write: an engine with `isolation_level="AUTOCOMMIT"` and `autocommit=False`.
+Taking the connection over had turned its transactions on, and that program never commits. The engine's level is now kept.
+
+On each of Node 20 and 26, 49 workers loaded the package in turn and side by side. They closed, left a transaction open, or were terminated in one. None crashed.

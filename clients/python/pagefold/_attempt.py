@@ -115,6 +115,7 @@ class Attempt:
             self.helpers.connection = self.db
             self.helpers.offer = int(_locking.ask(self.db, _OFFER) or 0)
             self.helpers.database = _locking.ask(self.db, "PRAGMA pagefold_database")
+            self.helpers.version = _version(self.db)
         try:
             result = work()
         finally:
@@ -264,6 +265,12 @@ def check_read(db: sqlite3.Connection, sql: str) -> None:
             attempt._has_read_beside = True
             if attempt.has_lock and _version(db) < _version(attempt.db):
                 raise sqlite3.ProgrammingError(_OLDER_SNAPSHOT)
+    # A pool's thread may keep a session from one job to the next.
+    for helpers in _threads.joined():
+        is_other = helpers.version and helpers.connection is not db and not getattr(db, "opens_past", False)
+        is_beside = is_other and _READS_ROWS.match(sql) and helpers.database == _locking.ask(db, "PRAGMA pagefold_database")
+        if is_beside and _version(db) < helpers.version:
+            raise sqlite3.ProgrammingError(_OLDER_SNAPSHOT)
 
 
 def _version(db: sqlite3.Connection) -> int:

@@ -33,12 +33,12 @@ def refuse_in_django(db: object) -> None:
         raise sqlite3.ProgrammingError("Django can't commit with the driver's `autocommit`; use its own AUTOCOMMIT setting")
 
 
-def take_over(db: Any) -> None:
-    """Leaves it to us to begin the transactions of a connection with `autocommit=False`. It commits the one that is open."""
+def take_over(db: Any, *, begins: bool = True) -> None:
+    """Leaves it to us to begin the transactions of a connection with `autocommit=False`, or none. It commits the open one."""
     if mode(db) is False:
         db.autocommit = True
         db.autocommit = _OLDER_MODE
-        db.isolation_level = db.isolation_level or ""
+        db.isolation_level = (db.isolation_level or "") if begins else None
 
 
 @contextmanager

@@ -165,8 +165,10 @@ class Dialect(SQLiteDialect_pysqlite):
 
     @classmethod
     def engine_created(cls, engine: Engine) -> None:
+        # SQLAlchemy has no public way to tell the engine's `isolation_level`.
+        begins = getattr(engine.dialect, "_on_connect_isolation_level", None) != "AUTOCOMMIT"
         # A `creator` or a `connect` listener may set the mode too.
-        event.listen(engine, "checkout", lambda db, *_: _autocommit.take_over(db))
+        event.listen(engine, "checkout", lambda db, *_: _autocommit.take_over(db, begins=begins))
 
     def create_connect_args(self, url: URL) -> tuple[list[str], dict[str, Any]]:
         if not url.database or url.host:

@@ -25,6 +25,8 @@ class Helpers:
         self.offer = 0
         self.database: str | None = None
         self.connection: object = None
+        #: What the attempt reads under its lock.
+        self.version = 0
         #: The function waits for a thread, and so perhaps for one of these.
         self.is_awaited = self.is_starting = False
 

@@ -48,6 +48,12 @@ class Autocommit(Case):
                 it.exec_driver_sql("INSERT INTO log VALUES ('confirmed')")
             self.assertEqual(column("SELECT * FROM log"), ["confirmed"])
 
+    def test_an_engine_that_commits_each_statement_still_does(self):
+        for mode in True, False:
+            with sqlalchemy.create_engine(URL, connect_args={"autocommit": mode}, isolation_level="AUTOCOMMIT").connect() as it:
+                it.exec_driver_sql(f"INSERT INTO log VALUES ('{mode}')")
+        self.assertEqual(column("SELECT * FROM log"), ["True", "False"])
+
     def test_a_function_is_one_transaction(self):
         for mode, repeatable in itertools.product([True, False], repeat=2):
             db = pagefold.connect("shop", autocommit=mode)

@@ -39,6 +39,19 @@ class Command(Case):
             sale.save()
         self.assertEqual(column("SELECT buyer FROM sales"), ["ann"] * 6)
 
+    def test_so_may_one_with_many_rows_or_with_values_that_no_file_can_keep(self):
+        Sale.objects.bulk_create(Sale(id=it) for it in range(1, 2501))
+        sqlite3.register_converter("unpicklable", lambda value: (int(value), lambda: 0))
+        for name, id_of in ("id", lambda value: value), ("id [unpicklable]", lambda value: value[0]):
+            seen = []
+            for (value,) in iter(execute(f'SELECT id AS "{name}" FROM sales').fetchone, None):
+                seen.append(id_of(value))
+                if len(seen) < 4:
+                    self.assertTrue(rival("UPDATE stock SET n = n + 1", PATIENT))
+                    execute("UPDATE stock SET n = n + 1")
+            self.assertEqual(seen, list(range(1, 2501)))
+        self.assertEqual(column("SELECT n FROM stock"), [112])
+
     def test_with_the_middleware_listed_a_block_takes_the_lock_and_a_migration_does_not(self):
         with patch.object(settings, "MIDDLEWARE", ["pagefold.django.middleware.RetryMiddleware"]):
             connection.close()

@@ -3,6 +3,7 @@
 import os
 import sqlite3
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pagefold
@@ -363,6 +364,18 @@ class SecondConnection(Case):
             self.take_one(run)
             end()
         self.assertEqual(column("SELECT n FROM stock"), [94])
+
+    def test_so_is_its_job_on_a_thread_that_has_kept_a_session(self):
+        with ThreadPoolExecutor(1) as pool, sessions() as session:
+
+            def run(sql):
+                return pool.submit(lambda: session.execute(sqlalchemy.text(sql)).freeze()).result()()
+
+            self.take_one(run, repeatable=False)
+            self.assertRaisesRegex(Exception, "older snapshot", self.take_one, run, repeatable=False)
+            session.close()
+            self.take_one(run, repeatable=False)
+        self.assertEqual(column("SELECT n FROM stock"), [98])
 
     def test_but_it_may_read_the_past(self):
         past = pagefold.connect("shop", version=column("PRAGMA pagefold_version")[0])
