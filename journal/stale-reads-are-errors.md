@@ -32,8 +32,19 @@ connection to itself, and gave its lock to itself. That had been harmless until 
 
 ## What is left
 
-A plain `sqlite3` connection, another thread and an object that an ORM has kept are not seen. A fault that takes the lock after the check needs no care here, since the commit of a
+A plain `sqlite3` connection, a repeatable function's threads and an object that an ORM has kept are not seen. A fault that takes the lock after the check needs no care here, since the commit of a
 holder that has lost its lock is busy if anyone else has committed.
 
 `_ended.py` was expected to be needless once the extension kept a failed transaction failed. Without it, 84 of the packages' 86 scripts passed on Python 3.15. The other two saved
 half of a transaction that the program had itself interrupted, which the extension leaves to SQLite. So the file stays, for that alone.
+
+## Tried independently
+
+| tried | found | now |
+| --- | --- | --- |
+| A function reads through a pool's thread, which keeps a scoped session. | Three confirmed sales left a stock of 99, and 97 on a local file. The thread's snapshot was the first call's. | The thread's query meets the same check of its version. |
+| In Node, a query on the second connection beside an iterator of either, or in an SQL function. | All three were "busy executing a query", and had worked on aebd363. better-sqlite3 allows no `db.pragma` there. | The function's version is noted as it is called, and the other is asked by a prepared statement. |
+
+A thread's read does not forbid a commit without the lock, as the function's own does. A thread that only logs would then fail the function at random.
+
+Two scripts had lost their check of rows that are put aside, in several batches and with values that can't be pickled. Django's cursor still does that, and `commands.py` now checks it.

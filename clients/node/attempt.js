@@ -7,7 +7,7 @@ const { busy } = require("./errors");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
- * @typedef {{ db?: Database, refusal?: Error, wasCalled?: boolean, commits?: number, hasCommitted?: boolean, isOnStack?: boolean, outer?: Attempt, isRepeatable: boolean, offersLock: boolean, hasLock: boolean, needsLock: boolean, looksBeside?: boolean, hasReadBeside?: boolean, changes?: number, hasEffects: boolean, deadline: number }} Attempt
+ * @typedef {{ db?: Database, refusal?: Error, wasCalled?: boolean, commits?: number, hasCommitted?: boolean, isOnStack?: boolean, outer?: Attempt, isRepeatable: boolean, offersLock: boolean, hasLock: boolean, needsLock: boolean, looksBeside?: boolean, hasReadBeside?: boolean, changes?: number, version?: number, hasEffects: boolean, deadline: number }} Attempt
  */
 
 const NEEDS_LOCK = "the transaction must begin again under the lock";
@@ -67,13 +67,17 @@ function noteWrite(file, db) {
 }
 
 /**
+ * Unlike `db.pragma`, it works beside an iterator.
  * @param {Database} db
- * @param {string} pragma
+ * @param {string} sql
  */
-const ask = (db, pragma) => db.pragma(pragma, { simple: true });
+const numberOf = (db, sql) => Number(db.prepare(sql).pluck().get());
 
 /** @param {Database} db */
-const changesOf = (db) => Number(db.prepare("SELECT total_changes()").pluck().get());
+const changesOf = (db) => numberOf(db, "SELECT total_changes()");
+
+/** @param {Database} db */
+const versionOf = (db) => numberOf(db, "PRAGMA pagefold_version");
 
 /**
  * Comes before a query. A commit is not validated against what a second connection to its database has read. Only the lock keeps
@@ -85,14 +89,13 @@ function noteRead(db, sql) {
   const attempt = attempts.getStore();
   if (!attempt?.db || attempt.db === db || !READS_ROWS.test(sql) || path.resolve(db.name) !== path.resolve(attempt.db.name)) return;
   attempt.looksBeside ||= !attempt.hasLock && !attempt.hasEffects;
-  // A local file has no version.
-  const own = ask(attempt.db, "pagefold_version");
-  if (own === undefined) return;
+  // A local file counts no commits.
+  if (attempt.commits === undefined) return;
   attempt.hasReadBeside = true;
-  if (!attempt.hasLock) return;
+  if (attempt.version === undefined) return;
   // This takes the snapshot that the query would.
-  ask(db, "schema_version");
-  if (Number(ask(db, "pagefold_version")) < Number(own)) throw new Driver.SqliteError(OLDER_SNAPSHOT, "SQLITE_MISUSE");
+  numberOf(db, "PRAGMA schema_version");
+  if (versionOf(db) < attempt.version) throw new Driver.SqliteError(OLDER_SNAPSHOT, "SQLITE_MISUSE");
 }
 
 /**
@@ -103,8 +106,8 @@ function noteRead(db, sql) {
 function checkLock(db, attempt) {
   attempt.needsLock ||= Boolean(attempt.looksBeside) && !attempt.hasEffects;
   if (attempt.needsLock) throw busy(NEEDS_LOCK);
-  if (!attempt.hasReadBeside || changesOf(db) === attempt.changes || (attempt.hasLock && ask(db, "pagefold_offer_lock"))) return;
+  if (!attempt.hasReadBeside || changesOf(db) === attempt.changes || (attempt.hasLock && db.pragma("pagefold_offer_lock", { simple: true }))) return;
   throw attempt.hasEffects ? new Driver.SqliteError(UNGUARDED, "SQLITE_ABORT") : busy(UNGUARDED);
 }
 
-module.exports = { attempts, changesOf, checkLock, isInside, noteEffects, noteRead, noteWrite, offerLock };
+module.exports = { attempts, changesOf, checkLock, isInside, noteEffects, noteRead, noteWrite, offerLock, versionOf };

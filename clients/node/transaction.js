@@ -3,7 +3,7 @@
 
 const { setTimeout: sleep } = require("node:timers/promises");
 const { isAsyncFunction, isGeneratorFunction, isPromise } = require("node:util").types;
-const { attempts, changesOf, checkLock, isInside, noteWrite, offerLock } = require("./attempt");
+const { attempts, changesOf, checkLock, isInside, noteWrite, offerLock, versionOf } = require("./attempt");
 const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions } = require("./driver");
 const { busy, isBusy, partlySaved } = require("./errors");
 const { beginUnlessHindered, isHindered, pause } = require("./hindered");
@@ -124,6 +124,8 @@ function rollBack(db, attempt) {
 function call(db, work, attempt) {
   Object.assign(transactions().get(db) ?? {}, { attempt });
   Object.assign(attempt, { db, commits: commitsOf(db), changes: changesOf(db), wasCalled: true, isOnStack: true, hasEffects: !attempt.isRepeatable });
+  // The connection can't be asked while it runs an SQL function of the program's.
+  if (attempt.hasLock && isPagefold(db)) attempt.version = versionOf(db);
   if (attempt.offersLock) offerLock(db, true);
   try {
     return work();

@@ -110,6 +110,17 @@ test("it is refused what a second connection has from an older snapshot", async 
   assert.deepEqual(column("SELECT n FROM stock"), [96]);
 });
 
+test("it may read there beside an iterator of either connection, and in an SQL function", async () => {
+  const [own, second] = [connect(), connect()];
+  const stock = () => second.prepare("SELECT n FROM stock").pluck().get();
+  own.function("stock", stock);
+  const beside = (on) => () => log(Array.from(on.prepare("SELECT * FROM stock").iterate(), stock)[0], own);
+  for (const work of [beside(own), beside(second), () => own.exec("INSERT INTO log VALUES (stock())")]) {
+    for (const repeatable of [true, false]) await pagefold.transaction(own, work, { repeatable });
+  }
+  assert.deepEqual(column("SELECT * FROM log"), Array(6).fill(100));
+});
+
 test("one that only reads another database is called again", async () => {
   tally.expectedLosses = 1;
   await pagefold.transaction(db, () => (ledger.transaction(() => ledger.prepare("SELECT * FROM log").all())(), sell()));
