@@ -14,6 +14,7 @@ const { busy } = require("./errors");
  * @property {Level} [lost] The one whose commit has just failed.
  * @property {boolean} [isOver]
  * @property {boolean} [readsToWrite] Its queries decide what it writes, so they must not see another's unsaved rows.
+ * @property {boolean} [hasTurn] Its statement has been admitted, and has yet to run.
  * @property {Level} [undoes] It tells subscribers that this is about to be rolled back.
  * @property {(home: Level) => void} [step] Stands in for the statement that begins or ends a level.
  *

@@ -3,10 +3,10 @@
 
 const { UNDONE, currentScope, during, goOnInside, homeOf } = require("./callers");
 const { afterCommit, busy } = require("./errors");
+const { Level } = require("./nesting");
 
 /**
  * @typedef {import("./callers").Call} Call
- * @typedef {import("./nesting").Level} Level
  * @typedef {import("./nesting").Levels} Levels
  * @typedef {import("better-sqlite3").Statement} Statement
  */
@@ -25,6 +25,12 @@ const runnerOfOneCaller = (Shared) =>
     #whole;
     #isByHand = true;
     #broadcaster;
+    /**
+     * Its last transaction, if that was rolled back. The code that has awaited the rollback has gone on inside `exit`. Any other
+     * may be a late item. It `binds` those if a helper function began it, which marks no code, or once the runner is released.
+     * @type {{ level: Level, exit: Level, binds: boolean } | undefined}
+     */
+    #failed;
 
     /**
      * @param {any} shared The driver's own runner.
@@ -66,10 +72,30 @@ const runnerOfOneCaller = (Shared) =>
       return during(call, work);
     }
 
+    /**
+     * The manager for the function of the transaction that the running code has just begun. A nested one shares its runner with
+     * the levels round it, so code that lacks its context, such as a queue's job, gets another runner that stands for this level.
+     */
+    managerOfCall() {
+      const call = this.#call();
+      if (call === this.#whole) return this.manager;
+      const deputy = new Runner(this, this.#levels);
+      [deputy.#whole, deputy.#isByHand] = [call, false];
+      const get = () => (!call.isOver && currentScope().calls.includes(call) ? this : deputy);
+      return Object.defineProperty((this.dataSource ?? this.connection).createEntityManager(deputy), "queryRunner", { get });
+    }
+
     /** @param {unknown[]} args */
-    query(...args) {
+    async query(...args) {
       const { readsToWrite, isOver } = this.#call();
-      return during({ runner: this, home: this.#own(), begun: [], readsToWrite: readsToWrite && !isOver }, () => super.query(...args));
+      /** @type {Call} */
+      const call = { runner: this, home: this.#own(), begun: [], readsToWrite: readsToWrite && !isOver };
+      try {
+        return await during(call, () => super.query(...args));
+      } finally {
+        // It has failed before it could run, as for parameters that are no array.
+        if (call.hasTurn) this.#levels.letNextGo();
+      }
     }
 
     /**
@@ -77,13 +103,16 @@ const runnerOfOneCaller = (Shared) =>
      * @param {string} sql
      */
     async getStmt(sql) {
-      const [{ home, step, readsToWrite }, scope, levels] = [this.#call(), currentScope(), this.#levels];
+      const [call, scope, levels] = [this.#call(), currentScope(), this.#levels];
+      const { home, step, readsToWrite } = call;
       /** @type {Statement | undefined} */
       const statement = step ? undefined : await super.getStmt(sql);
       if (statement?.reader && statement.readonly && !readsToWrite) return statement;
       if (step && sql.startsWith("ROLLBACK")) return { run: () => (step(home), {}) };
       const level = await levels.turn(() => homeOf(scope, home));
+      call.hasTurn = true;
       const run = (/** @type {unknown[]} */ ...values) => {
+        call.hasTurn = false;
         try {
           if (homeOf(scope, home) !== level) throw busy(UNDONE);
           const result = statement ? statement[statement.reader ? "all" : "run"](...values) : (step?.(level), {});
@@ -100,6 +129,7 @@ const runnerOfOneCaller = (Shared) =>
     startTransaction(isolation) {
       const call = this.#call();
       const { levels } = currentScope();
+      if (this.#isWhole(call)) this.#failed = undefined;
       const started = this.#start(call, isolation);
       return this.#isWhole(call) ? goOnInside(started, () => [...new Set([...levels.filter((it) => !it.end), ...call.begun.slice(-1)])]) : started;
     }
@@ -116,6 +146,11 @@ const runnerOfOneCaller = (Shared) =>
       return this.#end((level) => this.#rollBack(level, call));
     }
 
+    release() {
+      if (this.#failed) this.#failed.binds = true;
+      return super.release();
+    }
+
     #call() {
       return currentScope().calls.filter((it) => it.runner === this).at(-1) ?? this.#whole;
     }
@@ -128,8 +163,11 @@ const runnerOfOneCaller = (Shared) =>
     /** This runner's level for the running code. The other items of a failed `Promise.all` stay in the one that has failed. */
     #own() {
       const call = this.#call();
-      const left = this.#isWhole(call) ? currentScope().levels.find((it) => it.owner === this && it.isGivenUp) : undefined;
-      return left ?? call.begun.at(-1) ?? call.home;
+      const own = call.begun.at(-1) ?? call.home;
+      if (!this.#isWhole(call)) return own;
+      const { levels } = currentScope();
+      if (this.#failed?.binds && !levels.includes(this.#failed.exit)) return this.#failed.level;
+      return levels.find((it) => it.owner === this && it.isGivenUp) ?? own;
     }
 
     #isActive() {
@@ -191,7 +229,11 @@ const runnerOfOneCaller = (Shared) =>
       if (!level) return Shared.prototype.commitTransaction.call({ isTransactionActive: false });
       const { levels } = currentScope();
       const ended = how(level, call);
-      return this.#isWhole(call) ? goOnInside(ended, () => levels.filter((it) => it !== level || call.begun.includes(it))) : ended;
+      if (!this.#isWhole(call)) return ended;
+      const exit = Object.assign(new Level(this.#levels), { end: "saved" });
+      if (level.isGivenUp && level.depth === 1) this.#failed = { level, exit, binds: !levels.includes(level) };
+      const isKept = (/** @type {Level} */ it) => it.depth > 0 && (it !== level || call.begun.includes(it));
+      return goOnInside(ended, () => [...levels.filter(isKept), exit]);
     }
 
     /**
@@ -200,7 +242,7 @@ const runnerOfOneCaller = (Shared) =>
      */
     #forget(level, call) {
       call.begun = call.begun.filter((it) => it !== level);
-      if (level.isGivenUp && call.begun.length === 0 && !this.#isWhole(call)) call.home = level;
+      if (call.begun.length === 0 && !this.#isWhole(call)) call.home = level;
     }
 
     /**

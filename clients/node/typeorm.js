@@ -31,7 +31,8 @@ function followCalls(managers, Runner) {
       // A nested transaction's manager has the runner that its events name.
       const runner = isOfSource && !readsToWrite ? given.enclosing() : given;
       const how = { isOfSource, isNew: isOfSource && runner === given, readsToWrite };
-      return runner.call(() => plain.apply(isOfSource ? runner.manager : this, args), how);
+      const withManager = (/** @type {unknown} */ it) => (typeof it === "function" && !readsToWrite ? () => it(runner.managerOfCall()) : it);
+      return runner.call(() => plain.apply(isOfSource ? runner.manager : this, args.map(withManager)), how);
     };
   }
 }

@@ -5,7 +5,7 @@ const { AsyncResource } = require("node:async_hooks");
 const { test } = require("node:test");
 const { setImmediate: nextTurn } = require("node:timers/promises");
 const pagefold = require("pagefold");
-const { QueryFailedError } = require("typeorm");
+const { DataSource, QueryFailedError } = require("typeorm");
 const { column, db, gate, log, openTypeORM } = require("./shop");
 
 const outside = AsyncResource.bind((work) => work());
@@ -73,6 +73,30 @@ for (const [way, transact] of Object.entries(WAYS)) {
     assert.deepEqual([await job, lines(), column("SELECT * FROM sales")], [[false, false, true], [2], []]);
   });
 
+  test(`the manager of a transaction that is nested in ${way} stands for it in a queue's job too`, async () => {
+    const source = await openTypeORM();
+    await transact(source, async (outer) => {
+      for (const on of [outer, source]) {
+        let failed;
+        await isDone(on.transaction((it) => ((failed = it), assert.fail("declined"))));
+        await assert.rejects(outside(() => add(failed, "failed")), pagefold.isBusy);
+        await on.transaction((it) => outside(() => it.getRepository("sales").save({ buyer: "ann" })));
+      }
+    });
+    assert.deepEqual([lines(), column("SELECT buyer FROM sales")], [[], ["ann", "ann"]]);
+  });
+
+  test(`that manager saves nothing once ${way} has failed, though its own level was released`, async () => {
+    const [source, ended] = [await openTypeORM(), gate()];
+    let job;
+    await isDone(transact(source, async () => {
+      await source.transaction(async (it) => void (job = ended.then(() => add(it, 1))));
+      assert.fail("declined");
+    }));
+    ended.open();
+    assert.deepEqual([await isDone(job), lines()], [false, []]);
+  });
+
   test(`a subscriber may write through the data source in each step of ${way}`, async () => {
     const source = await openTypeORM();
     const events = ["afterTransactionStart", "beforeTransactionCommit", "afterTransactionCommit", "beforeTransactionRollback", "afterTransactionRollback"];
@@ -129,6 +153,43 @@ test("a runner writes by itself after its rollback, released or not", async () =
   await runner.startTransaction(), await add(runner, 0), await runner.rollbackTransaction(), await add(runner, 1);
   await runner.startTransaction(), await runner.rollbackTransaction().catch(assert.fail), await runner.release(), await add(runner, 2);
   assert.deepEqual([lines(), runner.isTransactionActive], [[1, 2], false]);
+});
+
+test("the late items of a transaction that a helper has begun are refused too", async () => {
+  const [runner, ended] = [(await openTypeORM()).createQueryRunner(), gate()];
+  const begin = async () => void (await runner.connect(), await runner.startTransaction());
+  await begin();
+  const late = isDone(ended.then(() => add(runner, "late")));
+  await runner.rollbackTransaction(), await add(runner, "failure");
+  ended.open();
+  assert.equal(await late, false);
+  await begin(), await add(runner, "next"), await runner.commitTransaction(), await outside(() => add(runner, "alone"));
+  assert.deepEqual(lines(), ["failure", "next", "alone"]);
+});
+
+test("so is a queue's job once the runner is released, but until then the caller of a whole transaction may use its runner", async () => {
+  const runner = (await openTypeORM()).createQueryRunner();
+  await (async () => (await runner.startTransaction(), await runner.rollbackTransaction()))();
+  await add(runner, "failure"), await runner.release();
+  await assert.rejects(outside(() => add(runner, "late")), pagefold.isBusy);
+  assert.deepEqual(lines(), ["failure"]);
+});
+
+test("a write whose parameters are no array holds up no other", async () => {
+  const source = await openTypeORM();
+  for (const values of [null, { line: 0 }]) await assert.rejects(source.query("INSERT INTO log VALUES (:line)", values), (it) => !pagefold.isBusy(it));
+  await add(source, 1);
+  assert.deepEqual(lines(), [1]);
+});
+
+test("a job's write is undone with the transaction that has started it, as on a local file", async () => {
+  const local = await new DataSource({ type: "better-sqlite3", database: ":memory:" }).initialize();
+  await local.query("CREATE TABLE log(line)");
+  for (const source of [local, await openTypeORM()]) {
+    const written = gate();
+    await assert.rejects(source.transaction(async () => (add(source, 1).then(written.open), await written, assert.fail("declined"))), /declined/);
+    assert.deepEqual(await source.query("SELECT * FROM log"), []);
+  }
 });
 
 test("one that is never rolled back after a failed commit begins again", async () => {
