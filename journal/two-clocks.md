@@ -30,7 +30,7 @@ None of those was built. They were rejected by argument, or by that model.
 222 of 300 times refused. A writer that is contradicted both before and after its commit is now dismissed, whatever the date did in between.
 
 **A second one.** The sweep was to show that no liar bars a time amid such steps, and found 838 of 100,000 barred. Those lies had the size of the next step. That is just what a right writer of a frozen owner
-says, so the refusal has to stay, and the sweep's steps now have a size that no lie has.
+says, so the refusal has to stay. With steps of 3 to 6 s there were still 13, from a lie of over 8 s that a pause had brought down to the step's 3.7 s. The sweep's steps are now of 20 to 60 s.
 
 ## The sweep
 

@@ -130,8 +130,8 @@ fn history(rng: &mut Rng, wrong: Wrong, servers: usize, writers: usize) -> (Vec<
             }
         }
         if wrong == Wrong::LiarsAmidSteps && rng.u8(..20) == 0 {
-            // No lie has this size. One that a step makes true looks just like a right writer of a frozen owner.
-            let step = rng.i64(3 * SECOND..6 * SECOND);
+            // No lie has this size, even less a pause. One that a step makes true looks like a right writer of a frozen owner.
+            let step = rng.i64(20 * SECOND..60 * SECOND);
             servers.iter_mut().for_each(|it| it.missed += step);
             now += step;
         }
