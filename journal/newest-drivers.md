@@ -26,3 +26,6 @@ Nine programs ran with no `autocommit` and with each value, on Python 3.15. One 
 Taking the connection over had turned its transactions on, and that program never commits. The engine's level is now kept.
 
 On each of Node 20 and 26, 49 workers loaded the package in turn and side by side. They closed, left a transaction open, or were terminated in one. None crashed.
+
+One early run under load gave "disk I/O error" in three Python suites. It did not come again, at a load of about 100, or in six runs with the server paused for up to 4 s every second or two.
+Its cause is unknown.
