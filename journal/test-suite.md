@@ -121,7 +121,7 @@ The machine had a load of 50 to 180 throughout this work. So the figures below a
 
 | change | what it gains by itself, on 32 idle cores |
 | --- | --- |
-| The scripts are tests of nextest, and run beside the others in 16 slots of their own. | About 470 s. 400 of them took 5,965 s on the loaded machine, but only 1,231 s of processor time: three cores for as long as the other tests last. |
+| The scripts are tests of nextest, and run beside the others in 16 slots of their own. | About 470 s. 422 of them took 6,638 s on the loaded machine, but only 1,544 s of processor time: three or four cores for as long as the other tests last. |
 | One earlier release is built instead of two, and the tests don't wait for it. | About 50 s: our own crates take 956 s of processor time in one build of the programs, and its dependencies come on top. |
 | Clippy and the linters run beside the builds, and not beside the tests. | Little time. They take cores that the builds leave idle, and no longer compete with clusters. |
 | The SQLite of `failed_requests` has `-O2`, and is compiled beside the builds, which takes 49 s of one core. | Not measured against the old one. SQLite is now a tenth of a trial's processor time, and the kernel a third. |
@@ -145,7 +145,7 @@ Nineteen copies of `lib.py` had 4,596 lines. `serve` had seven signatures, and `
 is evidence of a bug. So `tests/rig` has each piece of logic once, and thin modules keep the signatures of each kind of scene. A thread's error still ends only those scripts that it ended before.
 Three libraries for a wrong date became one. The harness, and no longer each library, takes `PAGEFOLD_*` out of a script's environment.
 
-`operator/retirement_fills_successor` could not set its scene in 13 runs while the disk was over 80% full, with the old library and programs too. It passed 18 times on an emptier disk, and once on a tmpfs. We first blamed a race with the start of etcd, but a
+`operator/retirement_fills_successor` could not set its scene in any run while the disk was over 80% full, with the old library and programs too. It passed 18 times on an emptier disk, and once on a tmpfs. We first blamed a race with the start of etcd, but a
 pause there changed nothing. It needs a new database in the cell on that disk, and the likely cause is that a nearly full cell gets none.
 
 ### Benchmarks that were deleted

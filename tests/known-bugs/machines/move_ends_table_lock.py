@@ -12,10 +12,9 @@ belongs to one link to one owner, and is not reclaimed as reservations are (owne
 import os
 import random
 import sqlite3
-import sys
 import threading
 
-from lib import BIN, CONTROL, Cluster, connect, give_up, mono, one, pf, send, sleep, spawn, token, verdict
+from lib import CONTROL, Cluster, connect, give_up, mono, one, pf, send, sleep, start_python, token, verdict
 
 TRIGGER = os.environ.get("TRIGGER", "move")
 C = Cluster(groups=dict(a=[0], b=[0], c=[0]))
@@ -41,10 +40,7 @@ lost = []
 for _round in range(5):
     c.execute("BEGIN IMMEDIATE")
     c.execute("UPDATE t SET n=n+1")
-    waiter = spawn(
-        [sys.executable, "-c", 'from lib import *; connect("shop", timeout=60).execute("UPDATE t SET n=n*2 WHERE id=1")', BIN],
-        env=dict(os.environ, PYTHONPATH=sys.path[0], **admin),
-    )
+    waiter = start_python('connect("shop", timeout=60).execute("UPDATE t SET n=n*2 WHERE id=1")', env=dict(os.environ, **admin))
 
     def trigger():
         global owner

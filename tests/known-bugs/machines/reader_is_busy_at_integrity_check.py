@@ -9,25 +9,18 @@ write predictor takes the reader for a writer, and so gives it a padded file. Co
 import os
 import sqlite3
 import subprocess
-import sys
 
-from lib import BIN, CONTROL, connect, isolate, one, sleep, spawn, verdict
+from lib import BIN, CONTROL, connect, give_up, isolate, one, sleep, spawn, start_python, verdict
 
 isolate()
 os.environ["PAGEFOLD_URL"] = "pagefold://127.0.0.1:7433"
 spawn([BIN + "/pagefold", "serve"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL).stdout.readline()
 c, reader = connect("shop", timeout=5), connect("shop", timeout=5)
 c.executescript("CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES(1,0),(2,0)")
-spawn(
-    [
-        sys.executable,
-        "-c",
-        'from lib import *\nc = connect("shop", timeout=5)\nwhile 1: c.execute("UPDATE t SET n=n+1 WHERE id=2"); sleep(.002)',
-        BIN,
-    ],
-    env=dict(os.environ, PYTHONPATH=sys.path[0]),
-)
+writer = start_python('c = connect("shop")\nwhile 1: c.execute("UPDATE t SET n=n+1 WHERE id=2"); time.sleep(.002)')
 sleep(1)
+if writer.poll() is not None:
+    give_up("the other writer has ended")
 failed = []
 for _round in range(10):
     for _i in range(0 if CONTROL else 100):
