@@ -70,7 +70,7 @@ impl Tracker {
 
     /// The owner's work since the last call of [`Self::weigh`].
     pub fn new_work(&self, owner: &Owner) -> Duration {
-        owner.work_time.total() - self.worked
+        owner.served.work_time.total() - self.worked
     }
 
     /// The same for its bytes, in the busier direction.
@@ -157,5 +157,5 @@ impl Tracker {
 }
 
 fn bytes_of(owner: &Owner) -> [u64; 2] {
-    [&owner.traffic.request_bytes, &owner.traffic.answer_bytes].map(|it| it.load(Relaxed))
+    [&owner.served.traffic.request_bytes, &owner.served.traffic.answer_bytes].map(|it| it.load(Relaxed))
 }

@@ -24,6 +24,7 @@ mod expiry;
 mod fullness;
 mod gauge;
 mod groups;
+mod handler;
 mod heartbeat;
 mod identity;
 mod inquiry;
@@ -52,6 +53,7 @@ mod request;
 mod restarts;
 mod retirement;
 mod seeding;
+mod served;
 mod server;
 mod sight;
 #[cfg(test)]

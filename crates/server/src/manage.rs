@@ -285,13 +285,13 @@ impl Node {
             }
             Manage::Inquire(inquiry) => admin::Answer::Finding(inquiry::answer(sight, inquiry).await?).into(),
             Manage::Usage => {
-                let statements = owner.traffic.statements.lock().clone();
+                let statements = owner.served.traffic.statements.lock().clone();
                 admin::Answer::OwnUsage(self.address.clone(), owner.usage().await, statements).into()
             }
             Manage::Feed(read) => {
                 let reading =
                     std::pin::pin!(inquiry::feed::read(sight, listing.created, &self.address, read));
-                let commits = owner.work_time.count_task(reading).await;
+                let commits = owner.served.work_time.count_task(reading).await;
                 admin::Answer::Fed(commits.map_err(|error| owner.reader().refusal(error))?).into()
             }
             Manage::Verify(at) => {

@@ -15,20 +15,23 @@ use pagefold_protocol::{At, Refusal};
 #[derive(Clone, Copy)]
 pub struct Sight<'a> {
     pub history: &'a History,
-    /// The latest origin that is outside the scope.
-    foreign: Option<&'a Origin>,
+    bound: Bound<'a>,
 }
 
-impl<'a> Sight<'a> {
-    pub fn of(history: &'a History, scope: &Scope) -> Self {
+/// Where the sight of a scope ends: at the latest origin that is outside it, if there is one.
+#[derive(Clone, Copy)]
+pub struct Bound<'a>(Option<&'a Origin>);
+
+impl<'a> Bound<'a> {
+    pub fn of(origins: &'a [Origin], scope: &Scope) -> Self {
         let is_covered =
             |it: &Origin| it.name.as_ref().map_or(scope.is_everything(), |name| scope.covers(name));
-        Self { history, foreign: history.origins().iter().rfind(|origin| !is_covered(origin)) }
+        Self(origins.iter().rfind(|origin| !is_covered(origin)))
     }
 
     /// Refuses a version or a time which is out of sight.
     pub fn admit(self, at: At) -> Result<(), Refusal> {
-        let Some(Origin { last, time, .. }) = self.foreign else { return Ok(()) };
+        let Some(Origin { last, time, .. }) = self.0 else { return Ok(()) };
         let asked = match at {
             At::Version(version) if version < *last => format!("version {version}"),
             At::Time(asked) if asked < *time => words::time(asked),
@@ -43,7 +46,18 @@ impl<'a> Sight<'a> {
 
     /// No earlier version is in sight.
     pub fn first(self) -> Version {
-        self.foreign.map_or(Version(0), |origin| origin.last)
+        self.0.map_or(Version(0), |origin| origin.last)
+    }
+}
+
+impl<'a> Sight<'a> {
+    pub fn of(history: &'a History, scope: &Scope) -> Self {
+        Self { history, bound: Bound::of(history.origins(), scope) }
+    }
+
+    /// As [`Bound::first`].
+    pub fn first(self) -> Version {
+        self.bound.first()
     }
 
     /// The oldest version that can be opened.

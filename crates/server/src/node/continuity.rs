@@ -12,19 +12,21 @@ use parking_lot::Mutex;
 
 use crate::owner::Owner;
 use crate::refusal;
+use crate::served::Served;
 
 /// A process names one commit, and one more for each inherited connection that is just starting to use it.
 const MOST_SEEN: usize = 256;
 
-/// The owner with which one connection has compared each database, or else first used it. A database can leave this server
+/// What served each database when one connection compared it, or else first used it. A database can leave this server
 /// and come back with another history, while the connection stays.
 #[derive(Default)]
-pub struct Compared(Mutex<BTreeMap<DatabaseId, Weak<Owner>>>);
+pub struct Compared(Mutex<BTreeMap<DatabaseId, Weak<Served>>>);
 
 impl Compared {
-    /// False if the client has yet to compare what it has seen with this owner.
-    pub fn allows(&self, database: DatabaseId, owner: &Arc<Owner>) -> bool {
-        self.0.lock().entry(database).or_insert_with(|| Arc::downgrade(owner)).as_ptr() == Arc::as_ptr(owner)
+    /// False if the client has yet to compare what it has seen with this.
+    pub fn allows(&self, served: &Arc<Served>) -> bool {
+        self.0.lock().entry(served.listing.id).or_insert_with(|| Arc::downgrade(served)).as_ptr()
+            == Arc::as_ptr(served)
     }
 
     /// Lets the client use this owner, unless it has seen another history.
@@ -39,7 +41,7 @@ impl Compared {
             worst = worst.max(compare(owner.history(), snapshot).await.map_err(refusal::of)?);
         }
         if !matches!(worst, Comparison::Diverged(_)) {
-            self.0.lock().insert(owner.ownership().listing.id, Arc::downgrade(owner));
+            self.0.lock().insert(owner.ownership().listing.id, Arc::downgrade(&owner.served));
         }
         Ok(worst)
     }

@@ -45,6 +45,7 @@ use crate::region::Region;
 use crate::restarts::Restarts;
 use crate::retirement::keep_deleting_late_copies;
 use crate::seeding::Seeder;
+use crate::served::UnownedTable;
 use crate::tenant::Tenants;
 use crate::trusted_clock::Clocks;
 use crate::upgrade::{OldestRunning, Upgrader};
@@ -66,6 +67,7 @@ pub struct Node {
     pub clock: Arc<dyn Clock>,
     pub members: Arc<Members>,
     pub owners: Arc<OwnerTable>,
+    pub unowned: UnownedTable,
     pub heartbeat: Arc<Heartbeat>,
     pub clocks: Clocks,
     pub planner: Arc<Planner>,
@@ -173,6 +175,7 @@ impl Node {
             groups,
             members,
             owners,
+            unowned: UnownedTable::default(),
             heartbeat,
             planner,
             clock,
@@ -314,6 +317,7 @@ impl Node {
             self.allow_short_terms_if_useful();
             self.gaps.recount(&self.owners.serving());
             self.owners.tick();
+            self.unowned.tick();
             self.last_tick.send_replace(Some(Instant::now()));
         }
     }

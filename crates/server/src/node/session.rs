@@ -21,13 +21,14 @@ use crate::authorization::{Authorization, Requester, Security, allow};
 use crate::caller::{Caller, PeerId};
 use crate::chores::{Kind, LineId};
 use crate::counts::Counting::{self, Given, Uncounted};
-use crate::overload::{AdmissionQueue, Arrival};
+use crate::handler::Handler;
+use crate::overload::{AdmissionQueue, Arrival, DatabaseQuota};
 use crate::owner::Owner;
 use crate::owner_table::OwnerEntry;
-use crate::refusal;
 use crate::reply::{Peer, Reply};
 use crate::request::{CommitStep, Notice, Owed, Profile, Read, Sought, Step, Turn, WAITING_BYTES, Wait};
-use crate::sight::Sight;
+use crate::served::{Served, Unowned};
+use crate::sight::Bound;
 use crate::throttle::{give_way, measure};
 
 /// The most requests that one process may have waiting.
@@ -44,6 +45,14 @@ const LEAVING_SLICE: Duration = Duration::from_millis(1);
 
 type OwnerEntries = BTreeMap<DatabaseId, Weak<OwnerEntry>>;
 
+/// A database that this server answers for.
+struct Found {
+    handler: Handler,
+    share: Arc<DatabaseQuota>,
+    /// Where its requests are counted, if it is owned here.
+    entry: Option<Arc<OwnerEntry>>,
+}
+
 /// A connected client. Dropping it tells the owners that it has gone.
 pub struct ClientSession {
     node: Arc<Node>,
@@ -55,6 +64,8 @@ pub struct ClientSession {
     admission_queue: Arc<AdmissionQueue>,
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
     owner_entries: Arc<Mutex<OwnerEntries>>,
+    /// What it has read from without an owner.
+    unowned: BTreeMap<DatabaseId, Weak<Served>>,
     compared: Arc<Compared>,
     /// Whether the request in hand has passed others that are held back.
     is_out_of_turn: bool,
@@ -81,6 +92,7 @@ impl ClientSession {
             peer,
             admission_queue,
             owner_entries: Arc::default(),
+            unowned: BTreeMap::new(),
             compared: Arc::default(),
             is_out_of_turn: false,
             next_progress: Instant::now(),
@@ -161,22 +173,24 @@ impl ClientSession {
         length: usize,
         mut reply: Reply,
     ) {
-        let Some(entry) = self.compared_entry(database) else {
+        let Some(Found { handler, share, entry }) = self.find_compared(database) else {
             let refusal = self.not_owned(database, &mut reply);
             return reply.refuse(refusal);
         };
-        let (caller, (step, profile)) = (Caller { peer: self.id, handle }, Step::of(request, &entry.owner));
-        if let Err(refusal) = self.admit(Some(&entry.owner), Some(caller), profile, length, &mut reply) {
+        let (served, owner) = (handler.served(), handler.owner());
+        let (caller, (mut step, profile)) = (Caller { peer: self.id, handle }, Step::of(request, served));
+        let writer = owner.map(|owner| (&**owner, caller));
+        if let Err(refusal) = self.admit(Some(served), writer, profile, length, &mut reply) {
             if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage { .. })) {
                 // Or uploads that are each half done could hold all of the room, and wait for each other.
-                entry.owner.abandon_upload(caller);
+                owner.inspect(|owner| owner.abandon_upload(caller));
             }
             return reply.refuse(refusal);
         }
-        entry.count_request();
-        reply.traffic.insert(entry.owner.traffic.clone()).request_bytes.fetch_add(length as u64, Relaxed);
+        entry.inspect(|entry| entry.count_request());
+        reply.traffic.insert(served.traffic.clone()).request_bytes.fetch_add(length as u64, Relaxed);
         if let Step::Read(Read::Begin { .. }) = step {
-            entry.owner.traffic.reads.fetch_add(1, Relaxed);
+            served.traffic.reads.fetch_add(1, Relaxed);
         }
         reply.process = self.process;
         if let Step::Commit(_) = step {
@@ -192,13 +206,15 @@ impl ClientSession {
             reply.throttle =
                 tenant.claims.as_ref().filter(|_| is_described).unwrap_or(tenant).throttle.clone();
         }
-        let Some((step, reply)) = self.node.region.screen(&entry.owner, step, reply) else { return };
-        let (owner, share, mut limits) =
-            (entry.owner.clone(), entry.share.clone(), self.authorization.limits);
-        if profile.may_grow_file {
-            limits = self.node.gaps.restrict(limits, &owner, step.footprint());
+        let mut limits = self.authorization.limits;
+        if let Some(owner) = owner {
+            let Some(screened) = self.node.region.screen(owner, step, reply) else { return };
+            (step, reply) = screened;
+            if profile.may_grow_file {
+                limits = self.node.gaps.restrict(limits, owner, step.footprint());
+            }
         }
-        let arrival = Arrival { owner, share, caller, limits, step, work: profile.work, reply };
+        let arrival = Arrival { handler, share, caller, limits, step, work: profile.work, reply };
         if profile.begins { self.admission_queue.enter(arrival) } else { arrival.proceed() }
     }
 
@@ -210,16 +226,16 @@ impl ClientSession {
         length: usize,
         reply: &mut Reply,
     ) -> Result<(), Refusal> {
-        let Some(entry) = self.compared_entry(database) else {
+        let Some(Found { handler, .. }) = self.find_compared(database) else {
             return Err(self.not_owned(database, reply));
         };
-        self.admit(Some(&entry.owner), None, Profile::AT_ONCE.at(snapshot), length, reply)?;
-        entry
-            .owner
-            .reader()
+        let served = handler.served();
+        self.admit(Some(served), None, Profile::AT_ONCE.at(snapshot), length, reply)?;
+        served
+            .reader
             .pin_snapshot(Caller { peer: self.id, handle }, snapshot, &self.authorization.budget)
             // An owner whose clients only read old snapshots must still find out if it is deposed.
-            .and(entry.owner.lease().check())
+            .and(served.reader.authority().confirm())
     }
 
     fn compare(
@@ -236,7 +252,7 @@ impl ClientSession {
         let profile =
             seen.iter().map(|it| it.version).min().map_or(Profile::AT_ONCE, |it| Profile::AT_ONCE.at(it));
         let (compared, owner) = (self.compared.clone(), entry.owner.clone());
-        if let Err(refusal) = self.admit(Some(&owner), None, profile, length, &mut reply) {
+        if let Err(refusal) = self.admit(Some(&owner.served), None, profile, length, &mut reply) {
             return reply.refuse(refusal);
         }
         // As a rule it takes no I/O, and a holder that is reclaiming its lock must not wait for room or behind chores.
@@ -245,7 +261,7 @@ impl ClientSession {
         }
         let profile =
             Profile { bytes: WAITING_BYTES + size_of_val(&seen[..]), wait: Wait::ForData, ..profile };
-        match self.admit(Some(&owner), None, profile, length, &mut reply) {
+        match self.admit(Some(&owner.served), None, profile, length, &mut reply) {
             Ok(()) => self.start_chore((Kind::Other, self.group_of(database)), reply, async move |_, _| {
                 compared.compare(&owner, &seen).await.map(Answer::Compared)
             }),
@@ -261,7 +277,7 @@ impl ClientSession {
     ) -> Result<(), Refusal> {
         let entry = database.and_then(|database| self.owner_entry(database));
         let owner = entry.as_ref().map(|entry| &*entry.owner);
-        self.admit(owner, None, Profile::AT_ONCE, length, reply)?;
+        self.admit(owner.map(|it| &*it.served), None, Profile::AT_ONCE, length, reply)?;
         owner.map(Owner::lease).inspect(|lease| lease.note_use()).map_or(Ok(()), |lease| lease.fitness())
     }
 
@@ -278,12 +294,14 @@ impl ClientSession {
         if owner.is_none() {
             profile.bytes = WAITING_BYTES;
         }
-        if let Err(refusal) = self.admit(owner.as_deref(), None, profile, length, &mut reply) {
+        if let Err(refusal) =
+            self.admit(owner.as_ref().map(|it| &*it.served), None, profile, length, &mut reply)
+        {
             return reply.refuse(refusal);
         }
         // Looking at a database's load must not add to it.
         reply.traffic =
-            owner.as_ref().filter(|_| matches!(request, Manage::Feed(_))).map(|it| it.traffic.clone());
+            owner.as_ref().filter(|_| matches!(request, Manage::Feed(_))).map(|it| it.served.traffic.clone());
         let (line, version) = ((Kind::Other, self.group_of(database)), reply.version);
         match owner {
             Some(owner) => self.start_chore(line, reply, async move |node, requester| {
@@ -376,6 +394,9 @@ impl ClientSession {
     fn leave_owners(&mut self) {
         self.node.region.hang_up(self.id);
         self.admission_queue.withdraw(|caller| caller.peer == self.id);
+        for served in std::mem::take(&mut self.unowned).into_values().filter_map(|it| it.upgrade()) {
+            served.reader.settle(self.id);
+        }
         let (peer, throttle, began) = (self.id, self.authorization.tenant.throttle.clone(), Instant::now());
         let mut left =
             std::mem::take(&mut *self.owner_entries.lock()).into_values().filter_map(|it| it.upgrade());
@@ -421,16 +442,16 @@ impl ClientSession {
         });
     }
 
-    /// The one way to a database's owner: it checks the token, and that there is room for the request.
+    /// The one way to a database: it checks the token, and that there is room for the request. A `writer` may have a
+    /// reservation with its owner.
     fn admit(
         &mut self,
-        owner: Option<&Owner>,
-        caller: Option<Caller>,
+        served: Option<&Served>,
+        writer: Option<(&Owner, Caller)>,
         profile: Profile,
         length: usize,
         reply: &mut Reply,
     ) -> Result<(), Refusal> {
-        let writer = owner.zip(caller);
         let grant = match self.authorization.grant(&self.node.tenants) {
             Ok(grant) => grant,
             Err(denial) => {
@@ -446,16 +467,16 @@ impl ClientSession {
             }
         };
         reply.is_operator = grant.databases.is_everything();
-        if let Some(owner) = owner {
-            allow(grant, &owner.ownership().listing.name, profile.access)?;
-            let sight = Sight::of(owner.history(), &grant.databases);
+        if let Some(served) = served {
+            allow(grant, &served.listing.name, profile.access)?;
+            let sight = Bound::of(&served.origins, &grant.databases);
             sight.admit(profile.reads)?;
             reply.first_in_sight = sight.first();
             if profile.reserves {
                 reply.grant = Some(grant.clone());
             }
             if profile.needs_the_present {
-                owner.history().unless_superseded().map_err(refusal::of)?;
+                served.reader.authority().check_present()?;
             }
         }
         self.charge(
@@ -500,10 +521,21 @@ impl ClientSession {
         Ok(())
     }
 
-    /// The same as [`Self::owner_entry`], unless the client has yet to compare what it has seen with that owner.
-    fn compared_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {
-        let entry = self.owner_entry(database)?;
-        self.compared.allows(database, &entry.owner).then_some(entry)
+    /// Who carries out a database's steps here, unless the client has yet to compare what it has seen with that.
+    fn find_compared(&mut self, database: DatabaseId) -> Option<Found> {
+        let found = match self.owner_entry(database) {
+            Some(entry) => Found {
+                handler: Handler::Owner(entry.owner.clone()),
+                share: entry.share.clone(),
+                entry: Some(entry),
+            },
+            None => {
+                let Unowned { served, share } = self.node.unowned.get(database)?;
+                self.unowned.insert(database, Arc::downgrade(&served));
+                Found { handler: Handler::Reader(served), share, entry: None }
+            }
+        };
+        self.compared.allows(found.handler.served()).then_some(found)
     }
 
     fn owner_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {

@@ -2,6 +2,7 @@
 
 mod panics;
 mod placement;
+mod unowned;
 mod writes;
 
 use std::ops::Range;

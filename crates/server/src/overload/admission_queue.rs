@@ -37,7 +37,7 @@ pub struct AdmissionQueue {
 impl AdmissionQueue {
     /// Begins a transaction now, or has it wait.
     pub fn enter(&self, arrival: Arrival) {
-        let (mut lines, database) = (self.lines.lock(), arrival.owner.ownership().listing.id);
+        let (mut lines, database) = (self.lines.lock(), arrival.handler.served().listing.id);
         if !lines.has(database)
             && arrival.has_room()
             && self.begun_this_round.fetch_add(1, Relaxed) < BEGINS_IN_A_ROUND

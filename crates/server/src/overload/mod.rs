@@ -20,8 +20,8 @@ pub use self::admission_queue::AdmissionQueue;
 pub use self::quota::{Backlog, DatabaseQuota, Size, Work, WorkPermit};
 use crate::caller::Caller;
 use crate::counters::REFUSED;
+use crate::handler::Handler;
 use crate::limits::Limits;
-use crate::owner::Owner;
 use crate::reply::Reply;
 use crate::request::Step;
 
@@ -30,9 +30,9 @@ use crate::request::Step;
 /// seldom used, whose pages no cache has.
 const DOMINANT: usize = 4;
 
-/// A request on its way to an owner.
+/// A request on its way to whoever carries it out.
 pub struct Arrival {
-    pub owner: Arc<Owner>,
+    pub handler: Handler,
     pub share: Arc<DatabaseQuota>,
     pub caller: Caller,
     pub limits: Limits,

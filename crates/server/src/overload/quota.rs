@@ -146,7 +146,7 @@ impl Drop for WorkPermit {
 }
 
 impl Arrival {
-    /// Counts the request into the backlog, and passes it to its owner.
+    /// Counts the request into the backlog, and passes it on.
     pub fn proceed(mut self) {
         match self
             .work
@@ -157,7 +157,7 @@ impl Arrival {
             }
             permit => {
                 self.reply.permit = permit;
-                self.owner.handle(self.caller, self.limits, self.step, self.reply);
+                self.handler.handle(self.caller, self.limits, self.step, self.reply);
             }
         }
     }
@@ -166,7 +166,7 @@ impl Arrival {
     pub(super) fn has_room(&self) -> bool {
         let is_beside_others =
             matches!(self.step, Step::Turn(Turn::Begin { .. } | Turn::BeginWithRows { .. }));
-        !(is_beside_others && self.owner.status().is_full()
+        !(is_beside_others && self.handler.owner().is_some_and(|it| it.status().is_full())
             || self.share.is_exceeded(Work::Reads)
             || matches!(self.step, Step::Turn(_)) && self.share.is_exceeded(Work::Commits))
     }
@@ -174,7 +174,8 @@ impl Arrival {
     fn pace(mut self, mut permit: WorkPermit) {
         // The holder of a reservation may be unable to report a refusal.
         if self.share.owed[permit.work as usize].load(Relaxed) > MOST_LARGE * LARGE
-            && !(matches!(permit.work, Work::Commits) && self.owner.status().has_reservation(self.caller))
+            && !(matches!(permit.work, Work::Commits)
+                && self.handler.owner().is_some_and(|it| it.status().has_reservation(self.caller)))
         {
             return match permit.work {
                 // A transaction can do without these pages, and a read must not fail.
@@ -187,7 +188,7 @@ impl Arrival {
         self.reply.permit = Some(permit);
         tokio::spawn(async move {
             let (_turn, began) = (self.share.large_turns.acquire().await, Instant::now());
-            self.owner.handle(self.caller, self.limits, self.step, self.reply);
+            self.handler.handle(self.caller, self.limits, self.step, self.reply);
             let _ = timeout(LONGEST_TURN, answered).await;
             sleep(began.elapsed() * REST).await;
         });

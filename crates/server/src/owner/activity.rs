@@ -85,16 +85,20 @@ impl Owner {
     }
 
     pub fn total_load(&self) -> Load {
-        let counts = [&self.traffic.reads, &self.traffic.answer_bytes, &self.traffic.request_bytes];
+        let counts = [
+            &self.served.traffic.reads,
+            &self.served.traffic.answer_bytes,
+            &self.served.traffic.request_bytes,
+        ];
         let [reads, bytes_read, bytes_written] = counts.map(|count| count.load(Relaxed));
         let writes = self.history.head().version.0.saturating_sub(self.history.inherited().0);
         Load {
-            since: self.traffic.since,
+            since: self.served.traffic.since,
             reads,
             writes,
             bytes_read,
             bytes_written,
-            work: self.work_time.total(),
+            work: self.served.work_time.total(),
         }
     }
 
@@ -113,8 +117,11 @@ impl Owner {
         let mut trees = self.ask(Trees);
         trees.sort_by_key(|tree| Reverse((tree.waited, tree.conflicts)));
         trees.truncate(MOST_TREES);
-        let mut names =
-            self.reader.name_trees(trees.iter().map(|tree| tree.root).collect(), activity.version).await;
+        let mut names = self
+            .served
+            .reader
+            .name_trees(trees.iter().map(|tree| tree.root).collect(), activity.version)
+            .await;
         for tree in trees {
             let name = names.remove(&tree.root).or_else(|| schema::describe(tree.root, |_| None));
             activity.trees.push((name.unwrap_or_else(|| format!("the tree at page {}", tree.root.0)), tree));

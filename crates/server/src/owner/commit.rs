@@ -80,7 +80,7 @@ impl Batch {
         }
         let durable_at = Instant::now();
         // First, since whoever is given a new head is told what has changed up to it.
-        owner.reader.invalidations.extend(records.iter().zip(&images));
+        owner.served.reader.invalidations.extend(records.iter().zip(&images));
         // The receipts stay until this is done, so that each commit can be found in one place or the other.
         let count = records.len();
         records.into_iter().zip(images).for_each(|(record, images)| owner.history.append(record, images));
@@ -97,7 +97,7 @@ impl Acknowledgement {
         let Self(owner, Receipt { snapshot, altered, read_no_stale_page, askers, .. }) = self;
         for (reply, seen) in askers {
             owner.contain(|| {
-                let changes = owner.reader.changes(seen, snapshot.version);
+                let changes = owner.served.reader.changes(seen, snapshot.version);
                 reply.answer(Answer::Saved {
                     snapshot,
                     changes,

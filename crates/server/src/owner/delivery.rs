@@ -1,4 +1,5 @@
-//! Putting together and sending the answers that have been decided, once the owner's lock has been released.
+//! Sending the answers that have been decided, once the owner's lock has been released. Most are completed by its
+//! [`Served`](crate::served::Served).
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -16,7 +17,9 @@ use super::Owner;
 use super::serial::questions::TakeIfFree;
 use super::serial::{Decided, Input};
 use super::waiter::{Cargo, Waiter, WaitingStatement};
+use crate::caller::Caller;
 use crate::reader::GrantedTurn;
+use crate::served::{Asker, Decider, Decision};
 use crate::throttle::give_way;
 
 /// A request that needs more pages than this from packs, apart from the rest of a long row, loses. They will be in memory for its next attempt.
@@ -86,45 +89,41 @@ fn deliver(owner: &Arc<Owner>, mut waiter: Waiter, answer: Due) {
     if !matches!(answer, Due::Verdict(_) | Due::Missing(..)) && !waiter.reply.charge_for_answer() {
         return waiter.reply.refuse(Refusal::NoRoom);
     }
-    match answer {
-        Due::Begin(lock_hints) => owner.promptly(waiter.reply, async move |owner| {
-            owner.reader.begin(seen, lock_hints, waiter.lookups).await
-        }),
-        Due::GrantedTurn(grant) => owner.promptly(waiter.reply, async move |owner| {
-            let take_leaves = |leaves: &[_], snapshot| owner.ask(TakeIfFree { caller, leaves, snapshot });
-            owner.reader.grant(grant, seen, waiter.lookups, take_leaves).await
-        }),
-        Due::Acquired(newest, grant) => {
-            owner.promptly(waiter.reply, async move |owner| match waiter.statement {
-                Some(WaitingStatement::First { needs, lock_hints, validation_mode, .. }) => {
-                    owner
-                        .reader
-                        .begun_writing(seen, lock_hints, validation_mode, waiter.lookups, &needs, grant)
-                        .await
-                }
-                Some(WaitingStatement::Later(acquire)) => {
-                    let acquired = owner.reader.acquired(&acquire, seen, newest, grant).await;
-                    Ok(acquired.unwrap_or_else(|reason| {
-                        owner.tell(Input::Lose(caller, reason));
-                        Answer::Lost(reason)
-                    }))
-                }
-                None => unreachable!("only a statement acquires"),
-            })
-        }
+    let decision = match answer {
+        Due::Begin(lock_hints) => Decision::Begin(lock_hints),
+        Due::GrantedTurn(grant) => Decision::Turn(grant),
+        Due::Acquired(newest, grant) => match waiter.statement.expect("only a statement acquires") {
+            WaitingStatement::First { needs, lock_hints, validation_mode, .. } => {
+                Decision::FirstStatement { needs, lock_hints, validation_mode, grant }
+            }
+            WaitingStatement::Later(acquire) => Decision::LaterStatement { acquire, newest, grant },
+        },
         Due::Missing(page, version, request) => {
-            drop(tokio::spawn(load_and_submit(owner.clone(), page, version, request, waiter)))
+            return drop(tokio::spawn(load_and_submit(owner.clone(), page, version, request, waiter)));
         }
         Due::Locked(has_other_writers) => {
             let validation_mode = owner.validation_mode().filter(|_| has_other_writers);
-            owner.promptly(waiter.reply, async move |owner| {
+            return owner.promptly(waiter.reply, async move |owner| {
                 owner.locked(caller, waiter.limits, seen, validation_mode, waiter.is_reclaimable).await
-            })
+            });
         }
         Due::PredicateLocked(version) => {
-            owner.promptly(waiter.reply, async move |owner| owner.predicate_locked(caller, version).await)
+            return owner
+                .promptly(waiter.reply, async move |owner| owner.predicate_locked(caller, version).await);
         }
-        Due::Verdict(verdict) => waiter.reply.send(verdict),
+        Due::Verdict(verdict) => return waiter.reply.send(verdict),
+    };
+    let asker = Asker { caller, seen, lookups: waiter.lookups };
+    owner.served.complete(decision, asker, owner.clone(), waiter.reply);
+}
+
+impl Decider for Owner {
+    fn take_if_free(&self, caller: Caller, leaves: &[(PageNo, PageNo)], snapshot: Version) -> bool {
+        self.ask(TakeIfFree { caller, leaves, snapshot })
+    }
+
+    fn lose(&self, caller: Caller, reason: AbortReason) {
+        self.tell(Input::Lose(caller, reason));
     }
 }
 

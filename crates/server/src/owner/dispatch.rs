@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagefold_protocol::{At, Handle, Refusal};
+use pagefold_protocol::Handle;
 
 use super::Owner;
 use super::serial::{Holder, Input};
@@ -10,63 +10,41 @@ use super::waiter::{Waiter, WaitingStatement};
 use crate::caller::Caller;
 use crate::limits::Limits;
 use crate::reply::Reply;
-use crate::request::{CommitStep, Notice, Read, Step, Turn};
+use crate::request::{CommitStep, Notice, Step, Turn};
 use crate::stages::Path;
 
 impl Owner {
     /// Carries out a step, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, limits: Limits, step: Step, reply: Reply) {
-        let takes_snapshot = matches!(
-            step,
-            Step::Read(Read::Begin { at: At::Latest, .. })
-                | Step::Turn(
-                    Turn::Begin { .. }
-                        | Turn::BeginWithRows { .. }
-                        | Turn::Lock { .. }
-                        | Turn::LockFor { .. }
-                )
-        );
-        if takes_snapshot {
-            self.reader.unsettle(caller.peer);
-        }
-        self.work_time.count(|| match step {
-            Step::Read(Read::Begin { at: At::Latest, .. })
-            | Step::Turn(Turn::Begin { .. } | Turn::BeginWithRows { .. })
-                if self.first_expiry.has_passed() =>
-            {
-                reply.refuse(Refusal::Later("the commit store has yet to settle an earlier commit".into()))
-            }
-            Step::Read(read) => self.handle_read(caller, read, reply),
-            Step::Turn(turn) => self.handle_turn(caller, limits, turn, reply),
-            Step::Commit(step) => self.handle_commit(caller, limits, step, reply),
-            Step::Notice(notice) => self.handle_notice(caller, notice),
-        });
-    }
-
-    fn handle_read(self: &Arc<Self>, caller: Caller, read: Read, mut reply: Reply) {
-        reply.timer.set_out(Path::Read);
-        match read {
-            Read::Begin { at, seen, lookups } => self.begin(caller, at, seen, None, lookups, reply),
-            Read::LookUp { snapshot, lookups } => {
-                self.promptly(reply, async move |owner| owner.reader.search(snapshot, lookups).await)
-            }
-            Read::Fetch { snapshot, page } => {
-                self.promptly(reply, async move |owner| owner.reader.fetch(snapshot, page).await)
-            }
-            Read::Prefetch { snapshot, chains } => {
-                self.later(reply, async move |owner| owner.reader.prefetch(snapshot, chains).await)
-            }
-            Read::FreePages(snapshot) => {
-                self.later(reply, async move |owner| owner.reader.free_pages(snapshot).await)
-            }
+        let work_time = &self.served.work_time;
+        match step {
+            Step::Read(read) => self.served.read(caller, read, reply),
+            Step::Turn(turn) => work_time.count(|| self.handle_turn(caller, limits, turn, reply)),
+            Step::Commit(step) => work_time.count(|| self.handle_commit(caller, limits, step, reply)),
+            Step::Notice(notice) => work_time.count(|| self.handle_notice(caller, notice)),
         }
     }
 
     fn handle_turn(self: &Arc<Self>, caller: Caller, limits: Limits, turn: Turn, mut reply: Reply) {
+        match turn {
+            Turn::Begin { .. } | Turn::BeginWithRows { .. } => {
+                if let Err(refusal) = self.served.reader.admit_snapshot(caller.peer) {
+                    return reply.refuse(refusal);
+                }
+            }
+            // The lock is granted only once every earlier commit is settled.
+            Turn::Lock { .. } | Turn::LockFor { .. } => self.served.reader.unsettle(caller.peer),
+            _ => {}
+        }
         reply.timer.set_out(Path::Turn);
         match turn {
             Turn::Begin { seen, writer_hints, lookups } => {
-                self.begin(caller, At::Latest, seen, Some(writer_hints), lookups, reply)
+                let waiter = Waiter { lookups, ..Waiter::new(caller, reply, seen) };
+                self.submit_unless_behind(
+                    pagefold_sequencer::Request::Begin(writer_hints),
+                    seen.unwrap_or_default(),
+                    waiter,
+                );
             }
             Turn::BeginWithRows { seen, writer_hints, lookups, needs } => {
                 let statement = Some(WaitingStatement::First {
@@ -140,14 +118,14 @@ impl Owner {
                 self.tell(Input::Renew(caller));
             }
             Notice::Heartbeat => self.tell(Input::Heartbeat(caller)),
-            Notice::Costs(costs) => self.traffic.statements.lock().add(&costs),
+            Notice::Costs(costs) => self.served.traffic.statements.lock().add(&costs),
             Notice::Report(counts) => self.add_report(&counts),
             Notice::GiveUp => self.tell(Input::GiveUp(caller)),
             Notice::PassLock(handle) => self.tell(Input::PassLock(caller, handle)),
-            Notice::End { .. } if caller.handle == Handle::PROCESS => self.reader.settle(caller.peer),
+            Notice::End { .. } if caller.handle == Handle::PROCESS => self.served.end(caller),
             Notice::End { blamed } => {
                 self.tell(Input::End(caller, blamed));
-                self.reader.unpin(caller);
+                self.served.end(caller);
                 self.uploads.take(caller);
             }
         }

@@ -1,4 +1,4 @@
-//! One database's owner: it validates and orders commits, and has a [`Reader`] serve snapshots and pages.
+//! One database's owner: it validates and orders commits, and has a [`Served`] answer with snapshots and pages.
 //!
 //! A commit passes through `prepare`, is handed by `turns` to the `serial` part, which orders it, and is made durable by
 //! `commit`. An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
@@ -11,7 +11,6 @@ mod dispatch;
 mod inheritance;
 mod older_changes;
 mod prepare;
-mod progress;
 mod reclaiming;
 mod reservations;
 mod serial;
@@ -25,11 +24,8 @@ mod uploads;
 mod waiter;
 mod zeroing;
 
-use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::pin::Pin;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -41,7 +37,6 @@ use tokio::sync::Notify;
 pub use self::commit::{Acknowledgement, Batch};
 use self::inheritance::Inheritance;
 use self::older_changes::OlderChanges;
-use self::progress::CacheProgress;
 pub use self::reservations::Suspension;
 use self::serial::questions::{Drain, IsIdle, IsSaving, RememberedBytes};
 use self::serial::{Input, Occasion, Serial, Status};
@@ -56,18 +51,13 @@ use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
 use crate::reader::Reader;
 use crate::reply::Reply;
+use crate::served::Served;
 use crate::sizes::Sizes;
-use crate::throttle::measure;
-use crate::traffic::Traffic;
-use crate::work_time::WorkTime;
 
 /// How long an owner that is leaving waits for the writers under way.
 const LAST_CALL: Duration = Duration::from_millis(500);
 /// It stops waiting sooner if none of them commits for this long, since all the others stand still meanwhile.
 const LAST_CALL_GAP: Duration = Duration::from_millis(20);
-
-/// What puts an answer together.
-type Work = dyn Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send;
 
 /// The owner of one database for one epoch.
 pub struct Owner {
@@ -75,10 +65,9 @@ pub struct Owner {
     this: Weak<Self>,
     ownership: OwnershipRecord,
     history: Arc<History>,
-    /// It serves for as long as the serial part does. Its locks are taken after that part's.
-    reader: Reader,
+    /// Its reader serves for as long as the serial part does, and has its locks taken after that part's.
+    pub served: Arc<Served>,
     older_changes: OlderChanges,
-    cache_progress: CacheProgress,
     inheritance: Inheritance,
     lease: Arc<Lease>,
     log: Log,
@@ -86,7 +75,7 @@ pub struct Owner {
     forces_rows: bool,
     serial: Serial,
     uploads: Uploads,
-    first_expiry: FirstExpiry,
+    first_expiry: Arc<FirstExpiry>,
     settled: Notify,
     /// Requests that have waited for a page are judged again one at a time, so that other databases get a turn between.
     resubmitting: tokio::sync::Mutex<()>,
@@ -95,8 +84,6 @@ pub struct Owner {
     /// Held while an admin's change is made, so that changes take effect in the order of their counts.
     pub changing: tokio::sync::Mutex<()>,
     pub region: crate::region::OwnerPart,
-    pub work_time: WorkTime,
-    pub traffic: Arc<Traffic>,
 }
 
 /// How all of a server's owners have their writers take turns.
@@ -128,28 +115,35 @@ impl Owner {
                 "an earlier release set `ids loose`, so it covers only AUTOINCREMENT; set it again to cover every table"
             );
         }
+        let first_expiry = Arc::<FirstExpiry>::default();
+        let serve = |owner: &Weak<Self>| {
+            let (owner, lease, first_expiry) = (owner.clone(), lease.clone(), first_expiry.clone());
+            let tenure = Tenure { owner, history: history.clone(), lease, first_expiry };
+            Served::new(
+                ownership.listing.clone(),
+                history.origins().into(),
+                Reader::new(history.versions().clone(), tenure),
+            )
+        };
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
-            ownership,
-            reader: Reader::new(history.versions().clone(), Tenure::new(&history, &lease)),
-            history,
+            served: serve(this),
+            ownership: ownership.clone(),
+            history: history.clone(),
             older_changes: OlderChanges::default(),
-            cache_progress: CacheProgress::default(),
             inheritance,
-            lease,
+            lease: lease.clone(),
             log,
             settings,
             forces_rows: turns.forces_rows,
             serial,
             uploads: Uploads::default(),
-            first_expiry: FirstExpiry::default(),
+            first_expiry: first_expiry.clone(),
             settled: Notify::new(),
             resubmitting: Default::default(),
             storing_generation: Default::default(),
             changing: Default::default(),
             region: Default::default(),
-            work_time: WorkTime::default(),
-            traffic: Arc::default(),
         })
     }
 
@@ -162,7 +156,7 @@ impl Owner {
     }
 
     pub fn reader(&self) -> &Reader {
-        &self.reader
+        &self.served.reader
     }
 
     pub fn sizes(&self) -> Sizes<'_> {
@@ -203,7 +197,7 @@ impl Owner {
 
     /// Forgets a client process whose connection has ended. Its pins run their time, since it may be back.
     pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
-        self.reader.settle(peer);
+        self.served.reader.settle(peer);
         self.uploads.retain(|caller| caller.peer != peer);
         self.tell(Input::Disconnect(peer));
     }
@@ -215,26 +209,26 @@ impl Owner {
         self.sweep_submissions();
         self.older_changes.tick();
         self.tick_inheritance();
-        self.tell(Input::Second { is_unread: self.reader.tick() });
+        self.tell(Input::Second { is_unread: self.served.reader.tick() });
         self.uploads.tick();
-        self.uploads.retain(|caller| self.reader.has_pinned(caller));
+        self.uploads.retain(|caller| self.served.reader.has_pinned(caller));
     }
 
     /// Whose memory it uses, and about how much of that its last commits and its barred ids take.
     pub fn remembered_bytes(&self) -> (Option<usize>, usize) {
         let (tenant, bytes) = self.ask(RememberedBytes);
-        (tenant, bytes + self.reader.invalidations.bytes() + self.older_changes.bytes())
+        (tenant, bytes + self.served.reader.invalidations.bytes() + self.older_changes.bytes())
     }
 
     /// Forgets the oldest quarter of those commits. Only the next epoch can do without the barred ids.
     pub fn forget_some(&self) {
-        self.reader.invalidations.forget_some();
+        self.served.reader.invalidations.forget_some();
         self.older_changes.clear();
         self.tell(Input::ForgetSome);
     }
 
     pub fn is_serving(&self) -> bool {
-        self.reader.is_serving() && !self.history.has_panicked()
+        self.served.reader.is_serving() && !self.history.has_panicked()
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -285,7 +279,7 @@ impl Owner {
 
     /// The refusal for an error of the history, which may also be the end of this owner.
     fn failed(&self, error: pagefold_history::Error) -> Refusal {
-        let refusal = self.reader.refusal(error);
+        let refusal = self.served.reader.refusal(error);
         self.heed(&refusal);
         refusal
     }
@@ -298,42 +292,20 @@ impl Owner {
         }
     }
 
-    /// Answers from a task of its own, for a request that needs I/O.
+    /// As [`Served::later`], for work that needs the owner.
     fn later<F>(self: &Arc<Self>, reply: Reply, work: impl FnOnce(Arc<Self>) -> F)
     where
         F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
     {
-        tokio::spawn(self.clone().answer_with(Some(reply), Box::pin(work(self.clone()))));
+        self.served.later(reply, work(self.clone()));
     }
 
-    /// The same for a request that reads only a few pages, and so may not have to wait at all.
+    /// As [`Served::promptly`], for the same.
     pub fn promptly<F>(self: &Arc<Self>, reply: Reply, work: impl FnOnce(Arc<Self>) -> F)
     where
         F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
     {
-        let (mut reply, mut work) = (Some(reply), Box::pin(work(self.clone())));
-        if self.poll_answer(&mut reply, work.as_mut(), &mut Context::from_waker(Waker::noop())).is_pending() {
-            tokio::spawn(self.clone().answer_with(reply, work));
-        }
-    }
-
-    async fn answer_with(self: Arc<Self>, mut reply: Option<Reply>, mut work: Pin<Box<Work>>) {
-        poll_fn(|context| self.poll_answer(&mut reply, work.as_mut(), context)).await;
-    }
-
-    /// Goes on with an answer, and sends it if it is ready. Its time is counted, but it is never held back half done,
-    /// since others may wait for it.
-    fn poll_answer(
-        &self,
-        reply: &mut Option<Reply>,
-        work: Pin<&mut Work>,
-        context: &mut Context,
-    ) -> Poll<()> {
-        let throttle = reply.as_ref().and_then(|reply| reply.throttle.clone());
-        let send = |answer: Result<_, _>| {
-            reply.take().expect("it is answered once").send(answer.inspect_err(|refusal| self.heed(refusal)))
-        };
-        measure(throttle.as_deref(), || self.work_time.count(|| work.poll(context).map(send)))
+        self.served.promptly(reply, work(self.clone()));
     }
 }
 

@@ -158,9 +158,9 @@ impl Owner {
         validation_mode: Option<ValidationMode>,
         is_reclaimable: bool,
     ) -> Result<Answer, Refusal> {
-        let head = self.reader.pin_head()?;
+        let head = self.served.reader.pin_head()?;
         let name = if is_reclaimable { self.name_lock(caller, head.version).await? } else { None };
-        let (changes, first_pages) = self.reader.catch_up_to(&head, seen, true).await;
+        let (changes, first_pages) = self.served.reader.catch_up_to(&head, seen, true).await;
         // If it has the lock still, then that head is the one at which it was granted.
         if !self.ask(IsHolder(caller))? {
             return Ok(Answer::Lost(AbortReason::NoTurn));

@@ -93,7 +93,7 @@ impl Owner {
         }
         self.check_serving()?;
         self.tell(Input::Renew(caller));
-        self.reader.pin_snapshot(caller, snapshot, charge.budget())?;
+        self.served.reader.pin_snapshot(caller, snapshot, charge.budget())?;
         let progress =
             Progress { attempt, batches: number, snapshot: (!is_new).then_some(snapshot), page_size };
         let is_holder = self.status().has_reservation(caller);
@@ -177,7 +177,7 @@ impl Owner {
             .map_err(|error| self.failed(error))?;
         self.check_against_snapshot(footprint).await?;
         // The staging has a pin of its own, and a short transaction would never say that it has ended.
-        self.reader.unpin(caller);
+        self.served.reader.unpin(caller);
         upload.staging.finish(footprint.page_count).await.map(Some).map_err(|error| self.failed(error))
     }
 

@@ -1,25 +1,23 @@
 //! How an owner vouches for its reader: by its epoch and its lease.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
 use pagefold_format::Epoch;
 use pagefold_history::{Commit, History};
 use pagefold_protocol::{At, Refusal};
 
+use super::Owner;
+use crate::expiry::FirstExpiry;
 use crate::ownership::Lease;
 use crate::reader::Authority;
 use crate::refusal;
 
 pub struct Tenure {
-    history: Arc<History>,
-    lease: Arc<Lease>,
-}
-
-impl Tenure {
-    pub fn new(history: &Arc<History>, lease: &Arc<Lease>) -> Self {
-        Self { history: history.clone(), lease: lease.clone() }
-    }
+    pub owner: Weak<Owner>,
+    pub history: Arc<History>,
+    pub lease: Arc<Lease>,
+    pub first_expiry: Arc<FirstExpiry>,
 }
 
 impl Authority for Tenure {
@@ -29,6 +27,21 @@ impl Authority for Tenure {
 
     fn confirm(&self) -> Result<(), Refusal> {
         self.lease.check()
+    }
+
+    fn check_settled(&self) -> Result<(), Refusal> {
+        if self.first_expiry.has_passed() {
+            return Err(Refusal::Later("the commit store has yet to settle an earlier commit".into()));
+        }
+        Ok(())
+    }
+
+    fn check_present(&self) -> Result<(), Refusal> {
+        self.history.unless_superseded().map_err(refusal::of)
+    }
+
+    fn note_deposed(&self) {
+        self.owner.upgrade().inspect(|owner| owner.heed(&Refusal::NotOwner));
     }
 
     fn locate(&self, at: At) -> BoxFuture<'_, Result<Commit, Refusal>> {

@@ -47,7 +47,7 @@ impl Peer for Inbox {
 async fn a_reader_begins_and_reads_while_the_writers_lock_is_held() {
     let (node, database) = start_with_database().await;
     let (owner, runtime) = (node.owner(database).unwrap(), tokio::runtime::Handle::current());
-    owner.cache_progress.start();
+    owner.served.cache_progress.start();
     let requests = [
         Request::Begin { at: At::Latest, seen: Some(Version(1)), writer_hints: None, lookups: Vec::new() },
         Request::Fetch { snapshot: Version(1), page: PageNo::FIRST },
@@ -57,7 +57,7 @@ async fn a_reader_begins_and_reads_while_the_writers_lock_is_held() {
         let _entered = runtime.enter();
         for request in requests {
             let reply = Reply::new(Arc::new(Inbox(sender.clone())), 1, ProtocolVersion::CURRENT);
-            let (step, _) = Step::of(request, &reader);
+            let (step, _) = Step::of(request, &reader.served);
             reader.handle(Caller { peer: PeerId(9), handle: Handle(0) }, Limits::default(), step, reply);
         }
     };
@@ -66,7 +66,7 @@ async fn a_reader_begins_and_reads_while_the_writers_lock_is_held() {
         [(); 2].map(|()| answers.recv_timeout(Duration::from_secs(60)).expect("it waits"))
     }));
     assert!(begun.len() < 4096 && page.len() > 4096);
-    assert!(!owner.reader.tick(), "its snapshot is pinned");
+    assert!(!owner.served.reader.tick(), "its snapshot is pinned");
 }
 
 #[tokio::test]
@@ -83,7 +83,7 @@ async fn a_writer_begins_at_the_version_that_a_reader_has_already_been_given() {
         let begin =
             Request::Begin { at: At::Latest, seen: Some(Version(1)), writer_hints, lookups: Vec::new() };
         let reply = Reply::new(Arc::new(sender.clone()), 1, ProtocolVersion::CURRENT);
-        let (step, _) = Step::of(begin, &owner);
+        let (step, _) = Step::of(begin, &owner.served);
         owner.handle(Caller { peer: PeerId(peer), handle: Handle(0) }, Limits::default(), step, reply);
         let mut decoder = Decoder::default();
         decoder.extend(&[&GREETING[..], &answers.recv().await.unwrap()].concat());

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{Acquire, ValidationMode};
-use pagefold_protocol::transaction::{AdvisoryLock, Lookup, Want, WriterHints};
-use pagefold_protocol::{At, DatabaseSettings, Refusal, Validation};
+use pagefold_protocol::transaction::{AdvisoryLock, Lookup, Want};
+use pagefold_protocol::{DatabaseSettings, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Past, Position, Request, WriterId};
 
 use super::delivery::deliver_all;
@@ -42,36 +42,6 @@ impl Past for InMemory<'_> {
 }
 
 impl Owner {
-    /// Begins a transaction. Only a writer's has anything to do with the sequencer.
-    pub(super) fn begin(
-        self: &Arc<Self>,
-        caller: Caller,
-        at: At,
-        seen: Option<Version>,
-        writer_hints: Option<WriterHints>,
-        lookups: Vec<Lookup>,
-        reply: Reply,
-    ) {
-        match (at, writer_hints) {
-            _ if seen > Some(self.history.head().version) => reply.refuse(behind()),
-            (At::Latest, None) => {
-                self.cache_progress.note(caller, seen);
-                self.promptly(reply, async move |owner| owner.reader.begin(seen, None, lookups).await)
-            }
-            (At::Latest, Some(writer_hints)) => {
-                let waiter = Waiter { lookups, ..Waiter::new(caller, reply, seen) };
-                self.submit(Request::Begin(writer_hints), waiter);
-            }
-            _ => {
-                let budget =
-                    reply.charge.as_ref().expect("opening the past is always charged").budget().clone();
-                self.later(reply, async move |owner| {
-                    owner.reader.begin_at(caller, at, seen, lookups, &budget).await
-                })
-            }
-        }
-    }
-
     /// Has a writer wait its turn. What a page is decides whether it has to, so that is found out first.
     pub(super) fn advisory_lock(
         self: &Arc<Self>,

@@ -9,7 +9,7 @@ mod pins;
 mod prefetch;
 mod snapshots;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod trees;
 mod walk;
 mod writers;
@@ -42,6 +42,15 @@ pub trait Authority: Send + Sync {
     /// Succeeds only if the head has every commit that has been acknowledged to anyone.
     fn confirm(&self) -> Result<(), Refusal>;
 
+    /// Fails while no transaction may begin at the head, since a commit that is past its expiry may yet take effect.
+    fn check_settled(&self) -> Result<(), Refusal>;
+
+    /// Fails once a recovery has taken the database over, so that only its past may be read here.
+    fn check_present(&self) -> Result<(), Refusal>;
+
+    /// Learns that the database has turned out to have a later owner.
+    fn note_deposed(&self);
+
     /// The commit that a user means by `at`. The answer for a time must never change.
     fn locate(&self, at: At) -> BoxFuture<'_, Result<Commit, Refusal>>;
 }
@@ -66,6 +75,27 @@ impl Reader {
             pins: SpinThenPark::new(Mutex::default()),
             is_serving: true.into(),
         }
+    }
+
+    pub fn versions(&self) -> &Versions {
+        &self.versions
+    }
+
+    pub fn authority(&self) -> &dyn Authority {
+        &*self.authority
+    }
+
+    /// Tells the authority if a refusal shows that it has been deposed.
+    pub fn heed(&self, refusal: &Refusal) {
+        if *refusal == Refusal::NotOwner && self.is_serving() {
+            self.authority.note_deposed();
+        }
+    }
+
+    /// Notes that a process is about to begin at the head, and fails if none may yet.
+    pub fn admit_snapshot(&self, peer: PeerId) -> Result<(), Refusal> {
+        self.unsettle(peer);
+        self.authority.check_settled()
     }
 
     /// Fails if a client has seen a later version than the head.

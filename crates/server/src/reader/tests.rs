@@ -10,7 +10,7 @@ use super::*;
 const ID: DatabaseId = DatabaseId(7);
 
 /// Vouches for a head for as long as it is the owner's.
-struct AskingTheOwner(Arc<History>, Arc<Versions>);
+pub struct AskingTheOwner(pub Arc<History>, pub Arc<Versions>);
 
 impl Authority for AskingTheOwner {
     fn epoch(&self) -> Epoch {
@@ -20,6 +20,16 @@ impl Authority for AskingTheOwner {
     fn confirm(&self) -> Result<(), Refusal> {
         if self.0.head() == self.1.head() { Ok(()) } else { Err(Refusal::NotOwner) }
     }
+
+    fn check_settled(&self) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn check_present(&self) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn note_deposed(&self) {}
 
     fn locate(&self, _: At) -> BoxFuture<'_, Result<Commit, Refusal>> {
         Box::pin(async { Err(Refusal::NotOwner) })

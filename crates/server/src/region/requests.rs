@@ -82,12 +82,13 @@ impl Node {
             Step::Lend => Ok(Answer::Checkpoint(history.lend_folded().await.map_err(refusal::of)?.encode())),
             Step::Read { after, most_bytes, is_last } => {
                 owner
+                    .served
                     .work_time
                     .count_task(pin!(self.read_for_follower(owner, after, most_bytes, is_last)))
                     .await
             }
             Step::Append(batch) => {
-                owner.work_time.count_task(pin!(self.append(owner, batch))).await.map(Answer::Holding)
+                owner.served.work_time.count_task(pin!(self.append(owner, batch))).await.map(Answer::Holding)
             }
             Step::Fork(id, checkpoint) => {
                 self.region.require_following().await?;

@@ -3,12 +3,13 @@
 
 use pagefold_format::row::Chain;
 use pagefold_format::{PageSet, Version};
+use pagefold_history::Versions;
 use pagefold_protocol::rows::{Needs, Rows};
 use pagefold_protocol::transaction::{Batch, Commit, Footprint, Lookup};
 
 use crate::overload::Size;
-use crate::owner::Owner;
 use crate::reader::{MOST_FOUND, OPENING_BYTES};
+use crate::sizes::Sizes;
 
 const BYTES_TO_LIST_A_PAGE: u64 = 16;
 /// A commit of more pages is staged, and those are never listed one by one.
@@ -35,11 +36,11 @@ pub const NEWEST: Version = Version(u64::MAX);
 
 /// The costs that depend on the database.
 #[derive(Clone, Copy)]
-pub struct Prices<'a>(pub &'a Owner);
+pub struct Prices<'a>(pub &'a Versions);
 
 impl Prices<'_> {
     pub fn page(self, snapshot: Version) -> usize {
-        self.0.sizes().page_bytes(snapshot)
+        Sizes(self.0).page_bytes(snapshot)
     }
 
     /// The most that a search of trees brings.
@@ -52,18 +53,22 @@ impl Prices<'_> {
     }
 
     pub fn commit(self, commit: &Commit, rows: &Rows) -> usize {
-        let (Self(owner), Footprint { reads, allocated, freed, .. }) = (self, &commit.footprint);
-        let edited = owner.sizes().edited_size(rows) + size_of_rows(rows);
-        let empty = owner.history().head().shape.free_count as usize
-            + owner.sizes().growth(&commit.footprint) as usize;
+        let (Self(versions), Footprint { reads, allocated, freed, .. }) = (self, &commit.footprint);
+        let edited = Sizes(versions).edited_size(rows) + size_of_rows(rows);
+        let empty =
+            versions.head().shape.free_count as usize + Sizes(versions).growth(&commit.footprint) as usize;
         let listed = (allocated.len() + freed.len()).min(MOST_LISTED) * BYTES_TO_LIST_A_PAGE;
         let sets: usize = [reads, allocated, freed].map(size_of_set).iter().sum();
-        owner.sizes().unpacked_size(commit) + edited + listed as usize + sets + empty / EMPTY_PAGES_IN_A_BYTE
+        Sizes(versions).unpacked_size(commit)
+            + edited
+            + listed as usize
+            + sets
+            + empty / EMPTY_PAGES_IN_A_BYTE
     }
 
     pub fn size_of_scan(self, chains: &[Chain]) -> Size {
         let pages: usize = chains.iter().map(|chain| chain.length as usize).sum();
-        let bytes = pages.saturating_mul(self.0.history().head().shape.page_size.bytes());
+        let bytes = pages.saturating_mul(self.0.head().shape.page_size.bytes());
         if bytes < LARGE_READ_BYTES { Size::Small } else { Size::Large }
     }
 }

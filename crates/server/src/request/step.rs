@@ -20,7 +20,7 @@ use super::cost::{
 use super::{Owed, Profile, Wait};
 use crate::expiry::Expiry;
 use crate::overload::{Size, Work};
-use crate::owner::Owner;
+use crate::served::Served;
 
 /// One step of a transaction.
 #[expect(clippy::large_enum_variant, reason = "a box would cost each commit an allocation")]
@@ -87,11 +87,11 @@ const ABOUT_A_COMMIT: Profile =
 const NOTICE: Profile = Profile { access: Access::Write, ..Profile::AT_ONCE };
 
 impl Step {
-    /// What a request is, and its profile with `owner`. There is no catch-all, so a new request has to be added here.
+    /// What a request is, and its profile in a database. There is no catch-all, so a new request has to be added here.
     ///
     /// A writer's snapshot counts as read too, since its deltas are applied to that version's pages.
-    pub fn of(request: Request, owner: &Owner) -> (Self, Profile) {
-        let prices = Prices(owner);
+    pub fn of(request: Request, served: &Served) -> (Self, Profile) {
+        let prices = Prices(served.reader.versions());
         match request {
             Request::Begin { at: At::Latest, seen, writer_hints, lookups } => {
                 let (bytes, answer_bytes) =
@@ -199,7 +199,7 @@ impl Step {
             Request::Reclaim(claim) => {
                 (Self::Turn(Turn::Reclaim(claim)), Profile { may_reclaim: true, ..ABOUT_A_TURN })
             }
-            Request::ReclaimLock(_) => Self::of(Request::Reclaim(HeldLock::Nothing), owner),
+            Request::ReclaimLock(_) => Self::of(Request::Reclaim(HeldLock::Nothing), served),
 
             Request::SetAside(wanted) => {
                 let profile = Profile {

@@ -36,7 +36,7 @@ async fn use_for(seconds: u64, Running(node, _): &Running, database: DatabaseId)
     for _ in 0..seconds * 10 {
         if let Some(entry) = node.owners.entry(database) {
             entry.count_request();
-            entry.owner.work_time.add(Duration::from_millis(10));
+            entry.owner.served.work_time.add(Duration::from_millis(10));
         }
         sleep(Duration::from_millis(100)).await;
     }

@@ -101,7 +101,7 @@ impl Decided {
                     Due::Missing(..) => waiter.reply.timer.enter(Stage::Prepare),
                     _ => waiter.reply.timer.enter(Stage::Pages),
                 }
-                let seen = owner.cache_progress.since(waiter.caller, waiter.seen);
+                let seen = owner.served.cache_progress.since(waiter.caller, waiter.seen);
                 self.due.push((Waiter { seen, ..waiter }, due));
             }
         }
@@ -133,7 +133,7 @@ impl Visit<'_> {
         if state.sequencer.has_waiters() {
             urgency = urgency.max(Urgency::Usual);
             if !std::mem::replace(&mut state.is_ticking, true) {
-                self.owner.cache_progress.start();
+                self.owner.served.cache_progress.start();
                 wakes.keep_time = true;
             }
         }

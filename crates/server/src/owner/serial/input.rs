@@ -188,7 +188,7 @@ impl Visit<'_> {
     pub(super) fn stop(&mut self) {
         let owner = self.owner;
         (self.state.phase, self.state.unsaved) = (Phase::Stopped, PendingCommits::default());
-        owner.reader.stop();
+        owner.served.reader.stop();
         self.turn_all_away();
         let unjudged = owner.serial.submissions.remove(|_| true);
         unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(Refusal::NotOwner));

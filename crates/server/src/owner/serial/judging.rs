@@ -77,7 +77,7 @@ impl Visit<'_> {
         if snapshot.max(waiter.seen) > Some(state.saved.version) {
             state.follow_history(&owner.history, now);
         }
-        owner.cache_progress.note(waiter.caller, waiter.seen);
+        owner.served.cache_progress.note(waiter.caller, waiter.seen);
         state.throttle.clone_from(&waiter.reply.throttle);
         if matches!(request, Request::Begin(WriterHints { tentative: true, .. }))
             && waiter.statement.is_some()

@@ -118,7 +118,7 @@ impl Question for Tick {
     fn answer(self, visit: &mut Visit) -> bool {
         if visit.state.phase != Phase::Serving || !visit.state.sequencer.has_waiters() {
             visit.state.is_ticking = false;
-            visit.owner.cache_progress.stop();
+            visit.owner.served.cache_progress.stop();
             return false;
         }
         visit.state.sequencer.tick(visit.now);
@@ -169,7 +169,7 @@ impl Question for Drain {
         let (writers, head) = (state.sequencer.handover(), state.sequencer.validator().head());
         let legacy = Legacy { has_holder: state.has_reclaimable_lock(), writers, head };
         state.phase = Phase::Draining;
-        visit.owner.reader.refuse_new_snapshots();
+        visit.owner.served.reader.refuse_new_snapshots();
         visit.turn_all_away();
         Some(legacy)
     }
