@@ -14,16 +14,17 @@ by turns of the promise queue, by whether a request's transactions had overlappe
 
 ## The rule
 
-Each open level has one owner, and a write waits until its level is the innermost (`nesting.js`). A write's level is the deeper of its runner's and that of the transaction whose
-code has made it (`callers.js`). Once a level has failed, nothing of that level is saved.
+Each open level has one owner, and a write waits until its level is the innermost (`nesting.js`). A write's level is its runner's, or a savepoint of the same transaction
+whose code has made it (`callers.js`). Once a level has failed, nothing of that level is saved. Only after `joinTransactions` does a write through the data source join the
+transaction whose code has made it. That was the default at first, and [lost](#strict-joining).
 
 ## Options
 
 | option | outcome |
 | --- | --- |
-| Only the runner counts, as on PostgreSQL. | A prototype had 0 and 0, and passed 22 of the 26 TypeORM scripts. But a transaction that awaits a repository of the data source's waits for itself, for 10 s. TypeORM's manual forbids that, and programs for SQLite do it all the time. |
+| **Only the runner counts, as on PostgreSQL.** | Chosen in the end. A prototype had 0 and 0, and passed 22 of the 26 TypeORM scripts. But a transaction that awaits a repository of the data source's waits for itself, for 10 s. TypeORM's manual forbids that, and programs for SQLite do it all the time. |
 | The same, with an error at once where `AsyncLocalStorage` shows that the transaction's code has made the write. | Not built. It is quick and clear, and stops the same programs. |
-| **Such a write joins the transaction.** | Chosen. It is what a local file does, and needs no guess: the rule says who started the code, which is known. |
+| Such a write joins the transaction. | Chosen first (dc01cd25, and last the default in 2aa63d2b). It is what a local file does, and seemed to need no guess, since who started the code is known. But that stands in for who awaits it, which is a guess. |
 | Join only if the transaction awaits the write. | Not built. `AsyncLocalStorage` tells who started whom, not who awaits whom. V8's async stack traces do, but any `new Promise` wrapper cuts them. |
 | Refuse a runner after `release()`, to stop the late items of a failed `Promise.all`. | The prototype did, and broke three scripts that use a runner again, as SQLite's may be. Now the late items are told by their context, which stays in the failed level, while the code that awaits the rollback is moved out of it. |
 | Run a write first, and replay its outcome through TypeORM's `query`. | The prototype did. TypeORM 1 converts parameters and awaits subscribers inside `query`, so both would come too late. Now `getStmt` waits for the turn, and holds the connection until the statement has run. |
@@ -33,7 +34,6 @@ transaction's events. It has no count of promise turns.
 
 ## What is left
 
-- A job that a transaction starts and does not await is part of it while it is open, and is undone with it, as on a local file.
 - A transaction that awaits a write which is no part of it waits 10 s, and that write is busy. Nothing can tell such a write from another request's, which should wait.
 - If a helper function rolls a runner back, its caller is still in the failed level. That runner's writes are then refused there until its next `startTransaction()`.
 
@@ -54,7 +54,7 @@ release, where one function had begun and rolled back. It can't be told from the
 
 ### A job that is not awaited
 
-| a write through the data source, in a transaction that then fails | PostgreSQL | a local file, aebd363 and now |
+| a write through the data source, in a transaction that then fails | PostgreSQL | a local file, aebd363 and 2aa63d2b |
 | --- | --- | --- |
 | which the transaction awaits | saved | undone |
 | by a job that it has started | saved | confirmed and undone |
@@ -67,4 +67,28 @@ To get the better half of each column, the package must know who awaits the writ
 - **Making the write again after the rollback** gives PostgreSQL's column, and so saves a part of a failed transaction that a local file undoes.
 - **Refusing the job's later writes** can't tell the job from the rest of the transaction's code, and would stop a queue's loop for good.
 
-So it stays, and `typeorm.js` runs it beside its control.
+## Strict joining
+
+The wrong guess was that a loss may stay if a local file shares it and each cure stops some program. A program that is stopped gets an error, and is mended by one line. A lost row
+tells nobody. So the default holds the write until the transaction ends, and the context rule is kept behind `joinTransactions(dataSource)`.
+
+The sweep in `tests/tests/clients/node/typeorm.js` now also starts jobs that nobody awaits, directly and in a queue whose loop runs in the context of whoever found it idle. It has
+150 rounds for each of three ways to begin. All three fail on 2aa63d2b, and now lose no row. The fixed scripts of TypeORM needed no declaration, on 0.3.31 or 1.1.4, and
+`typeorm_commit_waits_for_unawaited_job` passes, since that job is no longer nested.
+
+| question | answer |
+| --- | --- |
+| Should `retry` imply joining? | No. The manual puts it round every handler, so the loss would stay in the usual program. |
+| Should a migration, or a subscriber? | No. Either may start a job too, and each is handed the runner. |
+| Should typeorm-transactional's `REQUIRES_NEW` and `NESTED` be savepoints? | Its context shows the open transaction, so they could. But both stand for an independent transaction, which would be confirmed and then undone. Awaited inside another they are busy, and work with the declaration. `REQUIRED` and the commit hook need none, with either kind of context. |
+| Does the context still count within one transaction? | Yes. Its savepoints share a runner, as on PostgreSQL, and a subscriber's manager is the outermost's. |
+| An option of the data source, or a function? | A function, since TypeORM's types allow no further option. |
+
+### A BEGIN of the program's own
+
+Every caller's write joined it. Now a statement that opens a transaction makes a level, which its runner owns. That is told from `inTransaction`, so `SAVEPOINT` counts too.
+The data source releases its runner after each query, so `release()` is where a transaction is found to have no owner: it is rolled back, with an error. Wrapping `DataSource.query`
+would refuse sooner, but typeorm-transactional inspects that method. Under `retry`, whose functions have the connection to themselves, the level passes to the function.
+
+After its own `ROLLBACK` such a runner is free at once, so a late item is saved by itself, as on PostgreSQL. So is a queue's write between `rollbackTransaction()` and `release()`.
+Both are in no transaction, and are confirmed and saved, so they stay.

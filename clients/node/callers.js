@@ -31,6 +31,20 @@ const scopes = new AsyncLocalStorage();
 let handedOn;
 const handOn = createHook({ init() {}, before: () => handedOn && scopes.enterWith(handedOn) });
 
+/**
+ * The data sources of `joinTransactions`. It gains programs whose transactions await a write through the data source, which would
+ * wait for themselves. It is off because the context tells who started a write and not who awaits it, so a job's confirmed write
+ * is undone too. Turn it on for such a program if no transaction starts a job. See journal/typeorm-runner-for-each-caller.md.
+ * @type {WeakSet<object>}
+ */
+const joining = new WeakSet();
+
+/** @type {typeof import("./index").joinTransactions} */
+function joinTransactions(source) {
+  if (typeof source?.createQueryRunner !== "function") throw new TypeError("joinTransactions takes a TypeORM data source");
+  joining.add(source);
+}
+
 const currentScope = () => scopes.getStore() ?? { calls: [], levels: [] };
 
 /**
@@ -72,16 +86,17 @@ function goOnInside(promise, levels) {
 }
 
 /**
- * The level to which a statement belongs: the innermost of its runner's and of those whose code has sent it.
+ * The level to which a statement belongs: its runner's, or one that is nested in the same transaction and whose code has sent it.
  * It is busy if that has failed. But code outlives a transaction, so one that its owner has given up binds only its own runner.
  * @param {Scope} scope
  * @param {Level} own
+ * @param {boolean} joins The code of any transaction counts.
  */
-function homeOf({ calls, levels }, own) {
+function homeOf({ calls, levels }, own, joins = joining.has(own.levels.source)) {
   const isLeft = (/** @type {Level} */ level) => level.isGivenUp && !calls.some((it) => it.undoes === level && !level.end);
   let home = own.levels.none;
   for (const start of [own, ...levels, ...calls.flatMap((it) => [it.home, ...it.begun])]) {
-    let open = start.levels === own.levels ? start : home;
+    let open = (joins ? start.levels === own.levels : start.outermost === own.outermost) ? start : home;
     for (let level = open; level.parent; level = level.parent) {
       const hasFailed = level.end === "undone" || isLeft(level);
       if (hasFailed && (start === own || !(isLeft(level) || start.isGivenUp))) throw busy(UNDONE);
@@ -92,4 +107,4 @@ function homeOf({ calls, levels }, own) {
   return home;
 }
 
-module.exports = { UNDONE, currentScope, during, goOnInside, homeOf };
+module.exports = { UNDONE, currentScope, during, goOnInside, homeOf, joinTransactions, joining };

@@ -6,7 +6,8 @@ const { turns } = require("./requests");
 
 const LONGEST_WAIT_MS = 10_000;
 const IN_THE_WAY =
-  "another caller's transaction has stayed open on the connection for 10 s; if that awaits this write, give it the transaction's manager";
+  "a transaction has kept this write waiting for 10 s. If it awaits the write, make the write through the transaction's own manager, as by " +
+  "manager.withRepository(repository) or a subscriber's event.manager, or call pagefold.joinTransactions(dataSource). See docs/frameworks.md#typeorm";
 
 /** @typedef {{ home: () => Level, admit: (level: Level) => void, reject: (error: unknown) => void, timer?: NodeJS.Timeout, since: number }} Waiter */
 
@@ -45,6 +46,13 @@ class Levels {
   innermost = this.none;
   /** The program has sent a COMMIT of its own, as a migration does before VACUUM. */
   hasSteppedOut = false;
+  /** TypeORM's data source. */
+  source = {};
+  /**
+   * Those that the program's own BEGIN has opened, by their runner or their request.
+   * @type {WeakMap<object, Level>}
+   */
+  raw = new WeakMap();
   /** A statement has been admitted, and has yet to run. */
   #isTaken = false;
 

@@ -1,9 +1,10 @@
 // On SQLite, TypeORM gives all its callers one query runner, so their transactions mix. This is a runner for one caller, as on
 // PostgreSQL. It keeps TypeORM's `query`, and so its logs, events and errors, and holds each write back until its turn.
 
-const { UNDONE, currentScope, during, goOnInside, homeOf } = require("./callers");
+const { UNDONE, currentScope, during, goOnInside, homeOf, joining } = require("./callers");
 const { afterCommit, busy } = require("./errors");
 const { Level } = require("./nesting");
+const { currentRequest, turns } = require("./requests");
 
 /**
  * @typedef {import("./callers").Call} Call
@@ -12,6 +13,11 @@ const { Level } = require("./nesting");
  */
 
 const COMMIT = /^\s*(COMMIT|END)\b/i;
+const [BEGIN, ROLLBACK] = [/^\s*BEGIN\b/i, /^\s*ROLLBACK\b(?![^;]*\bTO\b)/i];
+const NO_OWNER =
+  "a transaction that was begun by a statement has been rolled back, since its query runner is released, as the data source's is after each query. " +
+  "Use dataSource.transaction(), or send all its statements through one dataSource.createQueryRunner(), or in one function under pagefold.retry. " +
+  "See docs/frameworks.md#typeorm";
 const ISOLATION_LEVELS = ["SERIALIZABLE", "READ UNCOMMITTED"];
 
 /** @param {new (driver: unknown) => any} Shared TypeORM's class. */
@@ -85,8 +91,12 @@ const runnerOfOneCaller = (Shared) =>
       return Object.defineProperty((this.dataSource ?? this.connection).createEntityManager(deputy), "queryRunner", { get });
     }
 
-    /** @param {unknown[]} args */
+    /** @param {[string, ...unknown[]]} args */
     async query(...args) {
+      const raw = this.#raw();
+      // One that an error has ended refuses writes until the program knows of that.
+      if (raw?.end) raw.isGivenUp = BEGIN.test(args[0]) || ROLLBACK.test(args[0]);
+      if (raw?.isGivenUp && ROLLBACK.test(args[0])) return;
       const { readsToWrite, isOver } = this.#call();
       /** @type {Call} */
       const call = { runner: this, home: this.#own(), begun: [], readsToWrite: readsToWrite && !isOver };
@@ -113,12 +123,18 @@ const runnerOfOneCaller = (Shared) =>
       call.hasTurn = true;
       const run = (/** @type {unknown[]} */ ...values) => {
         call.hasTurn = false;
+        const mayBegin = !step && !levels.db.inTransaction && !level.depth && !joining.has(levels.source);
         try {
           if (homeOf(scope, home) !== level) throw busy(UNDONE);
           const result = statement ? statement[statement.reader ? "all" : "run"](...values) : (step?.(level), {});
           levels.hasSteppedOut ||= Boolean(statement) && COMMIT.test(sql);
+          if (!levels.db.inTransaction && level === this.#raw()) {
+            level.isGivenUp = ROLLBACK.test(sql);
+            levels.close(level, level.isGivenUp ? "undone" : "saved");
+          }
           return result;
         } finally {
+          if (mayBegin && levels.db.inTransaction) levels.raw.set(this, levels.open(this)), (this.#failed = undefined);
           levels.letNextGo();
         }
       };
@@ -146,9 +162,25 @@ const runnerOfOneCaller = (Shared) =>
       return this.#end((level) => this.#rollBack(level, call));
     }
 
-    release() {
+    async release() {
       if (this.#failed) this.#failed.binds = true;
-      return super.release();
+      const [levels, raw, request] = [this.#levels, this.#levels.raw.get(this), currentRequest()];
+      await super.release();
+      if (!raw || raw.end) return;
+      // A function under `retry` has the connection to itself.
+      if (request) return void levels.raw.set(request, raw);
+      levels.rollBackAll();
+      throw new Error(NO_OWNER);
+    }
+
+    /** The transaction that a statement has begun on this runner, or for the running function under `retry`. */
+    #raw() {
+      return [this, turns.getStore()?.request ?? this].map((it) => this.#levels.raw.get(it)).find((it) => it && !it.isGivenUp && it.end !== "saved");
+    }
+
+    /** @param {Call} call */
+    #levelOf(call) {
+      return call.begun.at(-1) ?? (call.home.depth ? call.home : (this.#raw() ?? call.home));
     }
 
     #call() {
@@ -163,7 +195,7 @@ const runnerOfOneCaller = (Shared) =>
     /** This runner's level for the running code. The other items of a failed `Promise.all` stay in the one that has failed. */
     #own() {
       const call = this.#call();
-      const own = call.begun.at(-1) ?? call.home;
+      const own = this.#levelOf(call);
       if (!this.#isWhole(call)) return own;
       const { levels } = currentScope();
       if (this.#failed?.binds && !levels.includes(this.#failed.exit)) return this.#failed.level;
@@ -203,7 +235,7 @@ const runnerOfOneCaller = (Shared) =>
     async #start(call, isolation) {
       if (isolation && !ISOLATION_LEVELS.includes(isolation)) throw new Error(`SQLite only supports ${ISOLATION_LEVELS.join(" and ")} isolation`);
       Object.assign(call, { hasStarted: true, lost: undefined });
-      const [levels, own] = [this.#levels, call.begun.at(-1) ?? call.home];
+      const [levels, own] = [this.#levels, this.#levelOf(call)];
       const around = homeOf(currentScope(), own);
       await this.#tell("BeforeTransactionStart", around, own);
       let level = around;

@@ -47,6 +47,7 @@ function adopt(drivers) {
   drivers.createQueryRunner = function (/** @type {unknown[]} */ ...args) {
     const [shared, levels] = [createQueryRunner.apply(this, args), connections.get(this.databaseConnection)];
     if (!levels) return shared;
+    levels.source = this.dataSource ?? this.connection;
     Runner ??= runnerOfOneCaller(shared.constructor);
     return new Runner(shared, levels);
   };
@@ -108,7 +109,7 @@ const noteLossOf = (db) => connections.get(db)?.rollBackAll();
  */
 function checkNotLost(db) {
   const levels = connections.get(db);
-  if (levels) homeOf(currentScope(), levels.none);
+  if (levels) homeOf(currentScope(), levels.none, true);
 }
 
 /** @param {object} db */

@@ -126,8 +126,11 @@ test("its requests and their jobs, all begun at once, are each saved or not by t
   assert.deepEqual(column("SELECT buyer FROM sales ORDER BY id"), ["a", "b", "c", "d"]);
 });
 
-test("whatever TypeORM's callers are told is saved, however their transactions, saves and writes overlap and fail", async () => {
-  const source = await openTypeORM();
+test("whatever TypeORM's callers are told is saved, however their transactions, saves and writes overlap and fail", () => overlap(false));
+test("so it is if joining is declared, and their code uses the data source too", () => overlap(true));
+
+async function overlap(joins) {
+  const source = await openTypeORM({ joins });
   let [seed, count, confirmed] = [1, 0, 0];
   const below = (most) => (seed = (seed * 48271) % 2147483647) % most;
   const pause = async () => {
@@ -146,7 +149,7 @@ test("whatever TypeORM's callers are told is saved, however their transactions, 
     return saved;
   });
   const caller = async (manager, depth) => {
-    const which = () => (below(3) ? manager : source.manager);
+    const which = () => (below(3) || (depth && !joins) ? manager : source.manager);
     const first = await (depth === 0 || (depth < 3 && below(2)) ? nest(which(), depth) : write(which())).catch(() => []);
     return [...first, ...(await pause().then(() => write(depth ? which() : source.manager)).catch(() => []))];
   };
@@ -160,7 +163,7 @@ test("whatever TypeORM's callers are told is saved, however their transactions, 
     confirmed += told.length;
   }
   assert.ok(confirmed > count / 10, `only ${confirmed} of ${count} writes were confirmed`);
-});
+}
 
 test("a query runner with no catch is committed though others write meanwhile, and leaves no lock behind", async () => {
   const source = await openTypeORM();

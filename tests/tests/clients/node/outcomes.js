@@ -175,7 +175,7 @@ test("TypeORM goes on committing after a failed commit that nobody has rolled ba
 for (const hasLost of [true, false]) {
   test(`TypeORM's late rollback of ${hasLost ? "a lost" : "an open"} transaction leaves another's whole or failed`, async () => {
     tally.expectedLosses = Number(hasLost);
-    const source = await openTypeORM();
+    const source = await openTypeORM({ joins: true });
     const [first, second, own] = [source.createQueryRunner(), source.createQueryRunner(), source.driver.databaseConnection];
     await first.startTransaction();
     if (hasLost) own.exec("ROLLBACK").exec("BEGIN TRANSACTION concurrent");
@@ -195,7 +195,7 @@ for (const hasLost of [true, false]) {
 }
 
 test("a TypeORM transaction that was undone with another's stays failed after it rolls back an inner one", async () => {
-  const source = await openTypeORM();
+  const source = await openTypeORM({ joins: true });
   const [first, second] = [source.createQueryRunner(), source.createQueryRunner()];
   for (const it of [first, second, second]) await it.startTransaction();
   for (const it of [first, second]) await it.rollbackTransaction();
@@ -206,7 +206,7 @@ test("a TypeORM transaction that was undone with another's stays failed after it
 });
 
 test("TypeORM's transactions that overlap are each saved or not by themselves, and one inside another goes with that", async () => {
-  const source = await openTypeORM();
+  const source = await openTypeORM({ joins: true });
   const byRunner = async (work) => {
     const runner = source.createQueryRunner();
     await runner.startTransaction();
@@ -230,7 +230,7 @@ test("TypeORM's transactions that overlap are each saved or not by themselves, a
 });
 
 test("TypeORM's commit waits for a transaction that its own code has left running", async () => {
-  const source = await openTypeORM();
+  const source = await openTypeORM({ joins: true });
   const slow = async (it) => (await nextTurn(), await nextTurn(), await it.query("INSERT INTO log VALUES (2)"), assert.fail("declined"));
   await source.transaction(async (it) => (await it.query("INSERT INTO log VALUES (1)"), source.transaction(slow).catch(() => {}), nextTurn()));
   assert.deepEqual(column("SELECT * FROM log"), [1]);

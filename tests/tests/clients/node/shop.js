@@ -78,11 +78,13 @@ function gate() {
 const log = (line, on = db) => on.prepare("INSERT INTO log VALUES (?)").run(line);
 const openKnex = () => require("knex")({ client: "better-sqlite3", connection: { filename: "shop.db" }, useNullAsDefault: true });
 
-function openTypeORM() {
+function openTypeORM({ joins = false } = {}) {
   const { DataSource, EntitySchema } = require("typeorm");
   const columns = { id: { type: Number, primary: true, generated: true }, buyer: { type: String } };
   const entities = [new EntitySchema({ name: "sales", columns })];
-  return new DataSource({ type: "better-sqlite3", database: "shop.db", entities }).initialize();
+  const source = new DataSource({ type: "better-sqlite3", database: "shop.db", entities });
+  if (joins) pagefold.joinTransactions(source);
+  return source.initialize();
 }
 
 async function sellThroughKnex(trx) {
