@@ -112,3 +112,30 @@ async fn a_request_that_a_leader_has_left_does_not_wait_for_another_tenants_thro
     owner.submit(request, waiter);
     tokio::time::timeout(Duration::from_millis(100), answers.recv()).await.expect("it waits").unwrap();
 }
+
+#[tokio::test]
+async fn admission_learns_who_has_the_lock_without_waiting_for_the_sequencer() {
+    let (node, database) = start_with_database().await;
+    let (owner, (sender, mut answers)) =
+        (node.owner(database).unwrap(), tokio::sync::mpsc::unbounded_channel::<Vec<u8>>());
+    let [holder, other] = [8, 9].map(|peer| Caller { peer: PeerId(peer), handle: Handle(0) });
+    let send = |request| {
+        let reply = Reply::new(Arc::new(sender.clone()), 1, ProtocolVersion::CURRENT);
+        owner.handle(holder, Limits::default(), Step::of(request, &owner).0, reply);
+    };
+    let seen = |caller: Caller| {
+        let status = owner.status();
+        owner.ask(UnderTheLock(|| {
+            (
+                status.has_reservation(caller),
+                status.has_holder_on(caller.peer),
+                status.has_predicate_lock(caller),
+            )
+        }))
+    };
+    send(Request::Lock { seen: None, position: None, is_reclaimable: false });
+    answers.recv().await.unwrap();
+    assert_eq!([seen(holder), seen(other)], [(true, true, false), (false, false, false)]);
+    send(Request::End { blamed: None });
+    assert_eq!(seen(holder), (false, false, false));
+}

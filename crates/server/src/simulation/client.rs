@@ -266,12 +266,20 @@ impl Client {
         let (snapshot, epoch) = (transaction.snapshot.version, transaction.epoch);
         // It goes on though a batch is lost or refused, so all or nothing rests on the owner alone.
         for (batch, bases) in transaction.batches(id) {
+            // One that is lost on the way ends its link, and with that the upload. This is as if it had been refused.
+            if self.world.strikes(12) {
+                continue;
+            }
             let answer = self.send(self.request(transaction::Request::StageFrom(batch, bases))).await;
             assert!(!matches!(answer, Some(Err(Refusal::Invalid(_)))), "{answer:?}");
             if let Some(Err(Refusal::OutOfRange(_))) = answer {
                 self.note(|record| record.expired.push((snapshot, NOW.get())));
                 return Outcome::Over;
             }
+        }
+        if transaction.form == Form::Staged && self.world.strikes(8) {
+            // The next attempt finds this one's batches in the owner's hands.
+            return Outcome::Again;
         }
         let is_hasty = self.world.workload == Workload::TakingTurns && self.world.strikes(3);
         let (sent, life) = (NOW.get(), if is_hasty { millis(0..60) } else { Duration::from_secs(120) });
