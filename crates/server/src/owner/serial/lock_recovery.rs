@@ -366,6 +366,8 @@ impl Question for Reclaim {
             false => Reclaimed::NotHeld,
         };
         if is_held {
+            // Its holder takes this answer to be good for `SURELY_HELD`.
+            sequencer.renew(caller.into(), now);
             holders.note(caller, holder);
         }
         if claim == HeldLock::Nothing {
