@@ -47,7 +47,7 @@ snapshot. That rule rests on argument alone.
 ## What it does not cover
 
 The real client, which blocks on sockets: small stand-ins speak the protocol. Their pages are not b-trees, so merging
-and renumbering are left to the serial replay, and they stage nothing.
+and renumbering are left to the serial replay. They protect no trees, and have no `AUTOINCREMENT`, so no lapse of a predicate lock is recorded.
 
 ## Writers that take turns
 
@@ -67,7 +67,38 @@ The plain workload stays a test of its own. A reservation gives the next owner a
 | one version | When a snapshot moves, all that was read is checked again at the new version. |
 | progress | After the faults, each client makes twelve more transactions, and no request may wait 1.4 s. Timeouts and repeats would otherwise hide a writer that was never woken. |
 
-It found no bug in the servers. Its two failures were wrong guesses about clients:
+Its first two failures were wrong guesses about clients:
 
 - **"A holder's commit never loses."** In 4 of 200 seeds a reclaimed predicate lock's commit got `SnapshotTooOld` from a new owner. The real client then converts its lock and commits pages. The simulated one now does too, and any other reason still fails the seed.
 - In 2 of 1,000 seeds a client staged for ever on a snapshot that had been collected. It now gives up, and the check that the snapshot was old enough applies.
+
+The third was the owner's. In 2 of 2,000 seeds a holder was told `Reserved(true)` just after a grace period, and lost its predicate lock 10 ms later, since a `Reclaim` did not count as a word from the holder.
+The real client hides that, because its heartbeat sends `Renew` too. The owner now renews a reservation whenever it confirms one, and 2,000 seeds pass: 37,241 faults, 238,496 commits, 36,740 exclusive locks,
+32,214 predicate locks, 51,289 ids and 30,045 staged commits.
+
+I broke one line of the owner at a time, and ran 200 seeds. The plain workload noticed none of those that it was run with, which is all but the invitations.
+
+| broken | seeds that fail | mostly as |
+| --- | --- | --- |
+| the sequencer is not told that a batch is durable | 193 | a request left waiting |
+| a batch's number is not checked | 166 | a wrong read |
+| `End` is ignored | 153 | a request left waiting |
+| `Renew` is ignored | 88 | a reservation ended early |
+| `GiveUp` ends a holder's transaction | 87 | a reservation ended early |
+| a snapshot moves without a check of its ranges | 63 | a wrong read |
+| leases don't run out while writers wait | 62 | a request left waiting |
+| a commit's maximum rowid is not checked | 61 | a gap in exact ids |
+| snapshots are given while an expired commit is unsettled | 51 | it took effect after it had expired |
+| a commit is ordered after its expiry | 14 | the same |
+| a closed connection is ignored | 9 | no recovery |
+| any name reclaims the exclusive lock | 5 | a holder's commit lost |
+| a commit's claim to the exclusive lock is ignored | 2 | a commit came before the holder's |
+| an upload's attempt is not checked | 1 | a wrong read |
+| an owner that leaves holders behind removes the generation | 1 | a reservation ended early |
+| writers are let in during a grace period | the run never ends | not looked into |
+| the lock is not looked at again before `Locked` is sent | **0** | |
+| `Reclaim` does not check the lease | **0** | |
+| invitations are not published | **0** | |
+
+The two rows on uploads were 0 at first. A batch that is lost ends its link, and with that the upload, so the owner never saw a gap. Clients now also skip batches, and start again after staging.
+The last three need a reservation to lapse inside one answer, a deposed owner that still hears its holder, and a check that an honest holder gets its predicate lock back. The simulation has none of those often enough.

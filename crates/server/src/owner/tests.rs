@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Commit, Record};
 use pagefold_protocol::frame::{Decoder, GREETING};
-use pagefold_protocol::transaction::{Request, WriterHints};
+use pagefold_protocol::transaction::{HeldLock, Request, SURELY_HELD, WriterHints};
 use pagefold_protocol::{Answer, At, Handle, ProtocolVersion, Response};
 
 use super::serial::{Question, Visit};
@@ -138,4 +138,22 @@ async fn admission_learns_who_has_the_lock_without_waiting_for_the_sequencer() {
     assert_eq!([seen(holder), seen(other)], [(true, true, false), (false, false, false)]);
     send(Request::End { blamed: None });
     assert_eq!(seen(holder), (false, false, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_is_told_that_it_has_the_lock_keeps_it_without_renewals() {
+    let (node, database) = start_with_database().await;
+    let (owner, (sender, mut answers)) =
+        (node.owner(database).unwrap(), tokio::sync::mpsc::unbounded_channel::<Vec<u8>>());
+    let holder = Caller { peer: PeerId(8), handle: Handle(0) };
+    let lock = Request::Lock { seen: None, position: None, is_reclaimable: false };
+    // These servers let a holder be silent for a minute.
+    for request in [lock].into_iter().chain(vec![Request::Reclaim(HeldLock::Nothing); 100]) {
+        let reply = Reply::new(Arc::new(sender.clone()), 1, ProtocolVersion::CURRENT);
+        owner.handle(holder, Limits::default(), Step::of(request, &owner).0, reply);
+        answers.recv().await.unwrap();
+        tokio::time::sleep(SURELY_HELD).await;
+        owner.tick();
+        assert!(owner.status().has_reservation(holder));
+    }
 }
