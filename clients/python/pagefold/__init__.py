@@ -76,9 +76,17 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
     leftovers = _cursors.Leftovers(db)
 
     def run(attempt: _attempt.Attempt) -> _T:
-        attempt.is_bare = True
-        with attempt.beginning():
-            db.execute(attempt.begin_statement(db))
+        attempt.is_bare, is_nested = True, db.in_transaction
+        try:
+            # A signal's exception comes as soon as the wait is over, and so with the lock.
+            with attempt.beginning():
+                db.execute(attempt.begin_statement(db))
+            return finish(attempt)
+        finally:
+            if db.in_transaction and not is_nested:
+                db.execute("ROLLBACK")
+
+    def finish(attempt: _attempt.Attempt) -> _T:
         number, commits, changes = _locking.ask(db, f"{_NUMBER} = watch"), _commits(db), db.total_changes
         has_returned = False
         try:
@@ -107,9 +115,6 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
             if _attempt.is_busy(error):
                 leftovers.note_loss()
             raise
-        finally:
-            if db.in_transaction:
-                db.execute("ROLLBACK")
 
     with _autocommit.taken_over(db):
         return _attempt.transact(run, timeout, repeatable)
