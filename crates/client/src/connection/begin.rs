@@ -94,7 +94,13 @@ impl Connection {
         if let Some((writer_hints, seen)) =
             writer_hints.zip(seen).filter(|_| !self.is_unproven && may_use_rows)
         {
-            return self.begin_writing(purpose, writer_hints, seen, opening, busy_handler);
+            return match self.begin_writing(purpose, writer_hints, seen, opening, busy_handler) {
+                // It may only want to read, and a reader is never kept out.
+                Err(error) if error == Error::no_turn() && matches!(purpose, Purpose::Unsure { .. }) => {
+                    self.begin_writing(purpose, TENTATIVE, seen, None, busy_handler)
+                }
+                result => result,
+            };
         }
         let was_new = seen.is_none() || self.is_unproven;
         let take_snapshot = |this: &mut Self, busy_handler: &mut dyn BusyHandler| match is_locking {
@@ -109,11 +115,7 @@ impl Connection {
                 take_snapshot(self, busy_handler)?;
             }
             // It may only want to read, and a reader is never kept out.
-            Err(error)
-                if error == Error::no_turn()
-                    && self.session.writers == Writers::One
-                    && matches!(purpose, Purpose::Unsure { .. }) =>
-            {
+            Err(error) if error == Error::no_turn() && matches!(purpose, Purpose::Unsure { .. }) => {
                 self.take_snapshot(At::Latest, purpose, Some(TENTATIVE), busy_handler)?;
             }
             result => result?,
