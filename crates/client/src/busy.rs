@@ -45,6 +45,32 @@ impl BusyHandler for NoWait {
     }
 }
 
+/// For how long one call of a busy handler keeps a request for a reservation alive.
+const LONGEST_HANDLER_CALL: Duration = Duration::from_secs(1);
+
+/// The busy handler of a connection that waits for a reservation.
+///
+/// A handler may never return, as when Ruby's `Timeout` jumps out of it. Nobody would then use the reservation or give it back,
+/// so the heartbeat leaves it to lapse. If the handler does return, the connection finds that out and asks again.
+pub struct WatchedHandler<'a, F> {
+    pub handler: &'a mut dyn BusyHandler,
+    /// Sets the time at which the heartbeat falls silent.
+    pub renew_until: F,
+}
+
+impl<F: Fn(Option<Instant>)> BusyHandler for WatchedHandler<'_, F> {
+    fn more(&mut self) -> Option<Duration> {
+        (self.renew_until)(Some(Instant::now() + LONGEST_HANDLER_CALL));
+        let more = self.handler.more();
+        (self.renew_until)(None);
+        more
+    }
+
+    fn bounds_outages(&self) -> bool {
+        self.handler.bounds_outages()
+    }
+}
+
 /// One request's account with the busy handler, over all of its tries.
 pub struct BusyWait<'a> {
     handler: &'a mut dyn BusyHandler,

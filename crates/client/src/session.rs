@@ -14,7 +14,7 @@ use pagefold_protocol::transaction::{
 };
 use pagefold_transaction::ReadSet;
 
-use crate::busy::{BusyHandler, BusyWait, GRACE, WaitForRoom};
+use crate::busy::{BusyHandler, BusyWait, GRACE, WaitForRoom, WatchedHandler};
 use crate::cache::{Head, Moment};
 use crate::client::Process;
 use crate::fallbacks::Fallbacks;
@@ -210,9 +210,12 @@ impl ClientSession {
         // A reservation is kept from the moment at which it is granted, whenever this thread gets to read of that.
         let is_for_reservation =
             matches!(request, Request::Lock { .. } | Request::LockFor { .. } | Request::PredicateLock(_));
-        if is_for_reservation {
+        let busy_handler: &mut dyn BusyHandler = if is_for_reservation {
             self.remote.keep_alive()?;
-        }
+            &mut WatchedHandler { handler: busy_handler, renew_until: self.remote.renewal_limiter() }
+        } else {
+            busy_handler
+        };
         let wait = &mut match begins(request) {
             true => self.wait_to_begin(busy_handler),
             false => BusyWait::new(busy_handler),

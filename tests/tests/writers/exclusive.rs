@@ -43,12 +43,14 @@ fn a_row_that_is_out_survives_an_application_that_thinks_for_long() {
 }
 
 #[test]
-fn a_lock_that_is_granted_while_the_busy_handler_sleeps_is_noticed_and_kept() {
+fn a_lock_that_is_granted_while_the_busy_handler_stays_away_lapses_and_is_asked_for_again() {
     let pagefold = shop();
     let (first, mut db, rival) = (pagefold.open("db"), pagefold.open("db"), pagefold.open("db"));
+    static RIVAL_IS_DONE: std::sync::Barrier = std::sync::Barrier::new(2);
     db.busy_handler(Some(|calls| {
         assert_eq!(calls, 0, "the answer had come");
-        thread::sleep(2 * LONG_SILENCE);
+        // Until then it can't be told from one that Ruby has jumped out of.
+        RIVAL_IS_DONE.wait();
         true
     }))
     .unwrap();
@@ -58,10 +60,12 @@ fn a_lock_that_is_granted_while_the_busy_handler_sleeps_is_noticed_and_kept() {
             waiter = Some(scope.spawn(move || book(&db, || ())));
             thread::sleep(Duration::from_secs(1));
         });
-        assert!(is_busy(&book_bob(&rival, LONG_SILENCE).unwrap_err()));
+        let booked = book_bob(&rival, 5 * LONG_SILENCE);
+        RIVAL_IS_DONE.wait();
+        booked.unwrap();
         waiter.unwrap().join().unwrap()
     });
-    assert_eq!((id, guest(&pagefold, id)), (3, "Ann".into()));
+    assert_eq!((id, guest(&pagefold, 3), guest(&pagefold, id)), (4, "Bob".into(), "Ann".into()));
 }
 
 #[test]

@@ -33,6 +33,12 @@ const OWED_PAUSE: Duration = Duration::from_millis(100);
 const MOST_CONFIRMATIONS: usize = 3;
 
 impl Remote {
+    /// [`Remote::renew_until`], for use while the connection is in the middle of a request.
+    pub fn renewal_limiter(&self) -> impl Fn(Option<Instant>) + use<> {
+        let (heartbeat, handle) = (self.network.heartbeat.clone(), self.handle);
+        move |time| heartbeat.beat_until(handle, time)
+    }
+
     /// Keeps the connection's reservation in the background, from now until it is told to stop.
     pub fn keep_alive(&mut self) -> Result<(), Error> {
         self.network.heartbeat.start(self.handle, &self.route, Beat::Renewal).map_err(|error| {

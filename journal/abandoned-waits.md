@@ -1,0 +1,32 @@
+# A wait that nobody finishes
+
+## The problem
+
+One timed-out request could stop all of a database's writers until its process ended.
+
+- **Ruby** calls its busy handler with no protection, so `Timeout` leaves the handler by `longjmp`, through SQLite and through our frames. The request stayed in the owner's line, was granted the lock, and the heartbeat kept that.
+- **Python** raises a signal's exception as soon as `BEGIN` returns, which is with the lock. `transaction(fn)` sent `BEGIN` before its `try`.
+
+And with `writers=many`, a transaction that only read was busy behind another's lock, if its first statement had begun writes before. One that could not begin taught the predictor nothing, so the next failed too.
+
+## What was chosen
+
+**One call of the busy handler keeps a request for a reservation alive for 1 s.** The heartbeat then falls silent. The owner passes a silent waiter over, and ends a silent holder's lock after 3 s, as it does for a frozen process.
+If the handler does return, the connection already confirms a grant that has lain unread, and asks again. No message changed. In Ruby another process's write now waits 3.0 s, where it was busy after 8 s.
+
+This reverses a test, which had a lock kept while a handler slept for 8 s. From outside, that handler can't be told from one that will never return. No row rests on a lock that its connection has not yet heard of.
+
+**Python's two functions roll back** if an exception leaves them in a transaction that they began. The extension can't cure that case: `BEGIN` has succeeded, and the connection is an idle holder like any other.
+
+**A transaction that may only read falls back to a tentative snapshot** when its wait for a turn runs out, as it already did with `writers=one`. It then ends as a reader, which the predictor learns. Of ten such readers behind a lock none is busy, where all were.
+The first ones still wait for their busy timeout.
+
+## Options
+
+None of these was built.
+
+| option | why not |
+| --- | --- |
+| Renew only once the waiting thread has read the grant | A silent waiter is passed over, so it needs the heartbeat in the line too. |
+| Have the heartbeat send `End` after that second | The others would wait 1 s and not up to 4. But a handler that returns would then find its request lost, and give a busy error before its time. |
+| Make the connection usable after the jump | Its frames are gone with a mutex held and a call half made. Nothing tells that from a handler that is using its own connection. It gives I/O errors, as before. |
