@@ -121,7 +121,7 @@ async fn admission_learns_who_has_the_lock_without_waiting_for_the_sequencer() {
     let [holder, other] = [8, 9].map(|peer| Caller { peer: PeerId(peer), handle: Handle(0) });
     let send = |request| {
         let reply = Reply::new(Arc::new(sender.clone()), 1, ProtocolVersion::CURRENT);
-        owner.handle(holder, Limits::default(), Step::of(request, &owner).0, reply);
+        owner.handle(holder, Limits::default(), Step::of(request, &owner.served).0, reply);
     };
     let seen = |caller: Caller| {
         let status = owner.status();
@@ -150,7 +150,7 @@ async fn a_holder_that_is_told_that_it_has_the_lock_keeps_it_without_renewals() 
     // These servers let a holder be silent for a minute.
     for request in [lock].into_iter().chain(vec![Request::Reclaim(HeldLock::Nothing); 100]) {
         let reply = Reply::new(Arc::new(sender.clone()), 1, ProtocolVersion::CURRENT);
-        owner.handle(holder, Limits::default(), Step::of(request, &owner).0, reply);
+        owner.handle(holder, Limits::default(), Step::of(request, &owner.served).0, reply);
         answers.recv().await.unwrap();
         tokio::time::sleep(SURELY_HELD).await;
         owner.tick();
