@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""If a signal's exception comes while `transaction(fn)` waits for the lock, the process keeps the lock, and every other writer is busy.
+"""If a signal's exception comes while `transaction(fn)` waits for the lock, the process keeps the lock.
 
 Celery's soft time limit and Ctrl-C are such exceptions. Python raises one as soon as `BEGIN` returns, which is with the lock.
 The control has no time limit.
