@@ -5,14 +5,17 @@ with 2 if it could not tell. `control` leaves the trigger out. KEEP=1 keeps the 
 """
 
 import atexit
+import ctypes
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
 import time
 import traceback
+from pathlib import Path
 
 from .processes import end_children
 
@@ -20,9 +23,25 @@ if len(sys.argv) < 2:
     print(f"usage: {sys.argv[0]} BIN_FOLDER [control]")
     sys.exit(2)
 
+
+def _same_folder_each_time():
+    """Stores note where they are, so a sample has to be where it was made. Only this script sees what is there."""
+    new_mounts, folder = 0x20000, "/tmp/pagefold-sample"
+    os.makedirs(folder, exist_ok=True)
+    if ctypes.CDLL(None).unshare(new_mounts):
+        print("SET-UP FAILED: this needs a mount namespace")
+        sys.exit(2)
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", folder], check=True)
+    return folder
+
+
 BIN = os.path.abspath(sys.argv[1])
 CONTROL = "control" in sys.argv[2:]
-TMP = os.path.realpath(tempfile.mkdtemp(prefix="pagefold-bug-"))
+# See `stored`.
+IS_RECORDING = "record" in sys.argv[2:]
+SAMPLE = Path(__file__).resolve().with_name("samples") / (Path(sys.argv[0]).stem + ".tar.xz")
+TMP = _same_folder_each_time() if IS_RECORDING or SAMPLE.exists() else os.path.realpath(tempfile.mkdtemp(prefix="pagefold-bug-"))
 # These are called at the end, once all processes have gone.
 cleanups = []
 

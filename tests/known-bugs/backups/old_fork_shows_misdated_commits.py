@@ -4,27 +4,32 @@ has neither its parent nor the cluster's log. A token for the fork alone reads t
 
 Cause: only the dates are left to say where the fork's own history begins (journal/fork-past.md)."""
 
-import os
 import shutil
 from pathlib import Path
 
-from lib import TMP, must, run, server, verdict, wrong_clock
+from lib import FOR_EVER, TMP, must, run, server, stored, verdict, wrong_clock
 
-OLD = os.environ["OLD_BIN"]
-library, set_offset = wrong_clock()
-set_offset(0)
-server("data", bin=OLD, LD_PRELOAD=library)
-run("theirs", "CREATE TABLE t(a)")
-set_offset(120)
-run("theirs", "INSERT INTO t VALUES ('secret')")
-run("theirs", "UPDATE t SET a = 0")
-set_offset(0)
-must("fork", "theirs", "ours", bin=OLD)
-run("ours", "UPDATE t SET a = 'own'")
-must("drop", "theirs", "--forever", "--yes", bin=OLD)
-must("backup", "--to", TMP + "/backup", bin=OLD)
-shutil.rmtree(TMP + "/backup/actions")  # Format 2 had no log.
 
+def back_up():
+    """By 23cab19."""
+    library, set_offset = wrong_clock()
+    set_offset(0)
+    server("data", LD_PRELOAD=library)
+    run("theirs", "CREATE TABLE t(a)")
+    must("retention", "theirs", FOR_EVER)
+    set_offset(120)
+    run("theirs", "INSERT INTO t VALUES ('secret')")
+    run("theirs", "UPDATE t SET a = 0")
+    set_offset(0)
+    must("fork", "theirs", "ours")
+    must("retention", "ours", FOR_EVER)
+    run("ours", "UPDATE t SET a = 'own'")
+    must("drop", "theirs", "--forever", "--yes")
+    must("backup", "--to", TMP + "/backup")
+    shutil.rmtree(TMP + "/backup/actions")  # Format 2 had no log.
+
+
+stored(back_up, "backup")
 Path(TMP, "trusted").write_text(must("token", "keygen", TMP + "/key"))
 operator, tenant = (
     must("token", "--key", TMP + "/key", "--database", scope, "--access", "admin").strip() for scope in ("*", "ours")

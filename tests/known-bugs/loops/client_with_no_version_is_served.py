@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""An extension of protocol version 2 is not told to upgrade. This sends what it would, to open a database.
+"""An extension of protocol version 2 names no version, and must be told to upgrade. This sends what it would, to open a database.
 
-Cause: it names no version, and such a client is answered as version 4. The control names version 3, and is refused.
+The control names version 3.
 """
 
 import socket

@@ -1,4 +1,4 @@
-"""Shared by the tests of the extension of 5645dc8, which is in $PREVIOUS, with this release's servers.
+"""Shared by the tests of the previous release's extension, which is in $PREVIOUS, with this release's servers.
 
 Run each as `SCRIPT BIN_FOLDER [control]`. Any failure of the set-up exits with 2.
 """

@@ -1,22 +1,14 @@
 #!/usr/bin/python3
-"""During an upgrade, `token revoke` succeeds and the token goes on writing through a server of 23cab19. So does a key that is
-removed later.
+"""During an upgrade, a revoked token must not go on writing through a server of the previous release. Nor must one whose key
+is removed later.
 
-Promises D49 (no access after a token's revocation or its key's removal) and D55. docs/security.md says to revoke nothing until
-then. Two servers, one of each release, share a keyring. One token is revoked, and later another's key is removed. Both still
-commit, and `status` succeeds.
-
-Cause: the old server can't parse the revocation's line, and so keeps its last keyring for good. Nothing compares the servers'
-keyrings. Showed 3 times of 3.
-
-Control: both servers are of this release.
+Promises D49 (no access after a token's revocation or its key's removal) and D55. Control: both servers are of this release.
 """
 
 import os
 import time
 
-import lib
-from lib import BIN, CONTROL, TMP, elsewhere, etcd, must, say, serve, verdict, write
+from lib import BIN, CONTROL, TMP, elsewhere, etcd, must, previous, say, serve, using, verdict, write
 
 keys, STORES = TMP + "/trusted.keys", ("--etcd", etcd("etcd").url, "--packs", TMP + "/packs")
 kept, removed = must("", "token", "keygen", TMP + "/kept.key"), must("", "token", "keygen", TMP + "/removed.key")
@@ -31,9 +23,8 @@ admin = token("kept", "--database", "*", "--access", "admin")
 tokens = {
     why: token(key, "--database", "shop", "--access", "write") for why, key in [("revoked", "kept"), ("key removed", "removed")]
 }
-lib.BIN = BIN if CONTROL else os.environ["OLD_BIN"]
-first = serve("first", "127.0.0.1:0", *STORES, "--token-keys", keys)
-lib.BIN = BIN
+with using(BIN if CONTROL else previous()):
+    first = serve("first", "127.0.0.1:0", *STORES, "--token-keys", keys)
 os.environ["PAGEFOLD_TOKEN"] = admin
 write(first.url, "shop", "CREATE TABLE t(x)")
 second = serve("second", "127.0.0.1:0", *STORES, "--token-keys", keys)
@@ -47,6 +38,6 @@ status, answers = say(second.url, "status"), {}
 for why, os.environ["PAGEFOLD_TOKEN"] in tokens.items():
     answers[why] = elsewhere(first.url, "shop", f"INSERT INTO t VALUES ('{why}')", "SELECT x FROM t")
 verdict(
-    status.returncode == 0 and any(isinstance(it, list) for it in answers.values()),
+    any(isinstance(it, list) for it in answers.values()),
     (f"status ends with {status.returncode:.0f}, and writes give {answers}"),
 )

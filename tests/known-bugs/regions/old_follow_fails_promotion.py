@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-"""While a `follow` of 5645dc8 runs, `promote` fails each time if a database's window was changed just before its drop.
-
-Cause: `promote` makes such a dropped copy afresh (recovery/src/region/arrange.rs, `has_policy_of` in `drop_whole`), while the
-earlier `follow` takes the old one for whole, and abandons each copy that is still recovering (`arrange`).
+"""While the previous release's `follow` runs, `promote` must succeed, even if a window was changed just before a drop.
 
 Control: `follow` is of this release.
 """

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-"""A source that still has a server of 5645dc8 (PREVIOUS) is cut off from a running `follow`, and goes on acknowledging commits
-after `promote --source-is-down`.
-
-Cause: that server does not listen for `follow`. It stays sure for as long as it reaches etcd, and its pulse keeps the others sure
-(server/src/region/guard.rs). See journal/bugs/old-server-keeps-cut-off-source-going.md.
+"""A source that still has a server of the previous release is cut off from a running `follow`. It must acknowledge no commit
+after `promote --source-is-down`. See journal/bugs/old-server-keeps-cut-off-source-going.md.
 
 Control: both servers are of this release.
 """

@@ -1,13 +1,6 @@
 #!/usr/bin/python3
-"""While the source has a server of 5645dc8 left, this release's `promote --follower-was-not-promoted` lifts the fence of a
-completed promotion, if it reaches that server. Both regions take writes, and a repeated `promote` says "with every commit".
-
-docs/second-region.md says that while the source is being upgraded, only `--forget-follower` lifts a fence.
-
-Cause: only a new server refuses it. The command sends an old one a plain `Resume` (protocol/src/version_5.rs), and a `promote`
-that is run again has no `drained_at` by which to notice (recovery/src/region/promote.rs).
-
-Control: the word reaches the new server. Set PREVIOUS to the programs of 5645dc8.
+"""While the source has a server of the previous release left, `promote --follower-was-not-promoted` must not lift the fence of
+a completed promotion, even if it reaches that server. Control: the word reaches the new server.
 """
 
 import time

@@ -1,14 +1,10 @@
 #!/usr/bin/python3
-"""While the source has a server of 5645dc8 left, `promote` can say "with every commit", and lack an acknowledged one.
+"""While the source has a server of the previous release left, `promote` must not say "with every commit", and lack one.
 
-`promote` is paused after it has taken the last commits. The follower is still read-only, so the operator lifts the fence with
-`--follower-was-not-promoted`, and an application commits. Then `promote` wakes, succeeds, and fences the source again.
+`promote` is paused after it has taken the last commits. The follower is still read-only, so the operator tries to lift the
+fence with `--follower-was-not-promoted`, and an application to commit. Then `promote` wakes.
 
-Cause: until the upgrade is complete, a server answers `Seal` as if it had sealed the fence, and does nothing
-(server/src/region/requests.rs). The command's last `Fence` does not notice that it was lifted
-(recovery/src/region/promote.rs).
-
-Control: both of the source's servers are of this release. Set PREVIOUS to the programs of 5645dc8.
+Control: both of the source's servers are of this release.
 """
 
 import itertools

@@ -1,20 +1,26 @@
 #!/usr/bin/python3
-"""A source is fenced under 5645dc8 (PREVIOUS) and then upgraded. It loses its commit store, and after `recover` acknowledges
+"""A source is fenced under 5645dc8 and then upgraded. It loses its commit store, and after `recover` acknowledges
 commits beside the promoted follower. Control: fenced under this release. Promises: D99, second-region.md ("stays the same
 source, with ... any fence"). Cause: store_ties runs only when the ties are changed, never at a start or an upgrade."""
 
 import time
 
-import lib
-from lib import CONTROL, elsewhere, give_up, lose, must, previous, regions, serve, stop, sync, using, verdict
+from lib import elsewhere, give_up, lose, make, must, serve, stop, stored, sync, verdict
 
-with using(lib.BIN if CONTROL else previous()):
-    source, follower = regions("shop")
+ADDRESS = "127.0.0.1:7601"
+
+
+def fence():
+    source, follower = serve("source", ADDRESS), serve("follower", "127.0.0.1:7602")
+    make(source, "shop")
     must(source.url, "gc", "shop")
     sync(source, follower)
     must(follower.url, "promote")
-    stop(source)
-source = serve("source", source.address)
+    stop(source), stop(follower)
+
+
+stored(fence, "source")
+source = serve("source", ADDRESS)
 isinstance(elsewhere(source.url, "shop", "INSERT INTO t VALUES (2)"), str) or give_up("it is not fenced")
 time.sleep(45)
 source = lose(source, "source")

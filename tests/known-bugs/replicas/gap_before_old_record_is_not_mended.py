@@ -16,35 +16,37 @@ import subprocess
 import time
 from pathlib import Path
 
-from lib import BIN, CONTROL, TMP, end, need, pf, remove_record, run, spawn, sql, verdict, within
+from lib import BIN, TMP, end, need, pf, remove_record, run, spawn, sql, stored, verdict, within
 
 DATA, SUPERVISOR = Path(TMP, "data"), ("--supervisor", "127.0.0.1:7701")
 os.environ["PAGEFOLD_URL"] = "pagefold://127.0.0.1:7700"
 
 
-def start(programs):
+def start():
     words = ["cluster", "up", "--servers", 1, "--data", DATA, "--packs", TMP + "/packs", "--port", 7700]
-    cluster = spawn([programs + "/pagefold", *words], TMP + "/cluster.log")
-    need(90, lambda: run([programs + "/pagefold", "list"]).returncode == 0, "the cluster")
+    cluster = spawn([BIN + "/pagefold", *words], TMP + "/cluster.log")
+    need(90, lambda: run([BIN + "/pagefold", "list"]).returncode == 0, "the cluster")
     return cluster
 
 
-first = BIN if CONTROL else os.environ["OLD_BIN"]
-cluster = start(first)
-for statement in "CREATE TABLE t(x)", *(f"INSERT INTO t VALUES ({it})" for it in (1, 20, 300)):
-    assert sql("shop", statement), sql.error
-info = json.loads(subprocess.check_output([first + "/pagefold", "info", "shop", "--json"]))
-nodes = json.loads((DATA / "nodes.json").read_text())
-# So that it folds nothing, while etcd writes its stores.
-os.kill(next(node["pid"] for node in nodes if node["role"] == "server"), signal.SIGSTOP)
-time.sleep(3)
-end(cluster), time.sleep(1)
-(DATA / "etcd2/kept").mkdir(exist_ok=True)
-shutil.copy(DATA / "etcd2/member/snap/db", DATA / "etcd2/kept/earlier.db")
-for member in range(3):
-    assert remove_record(DATA / f"etcd{member}/member/snap/db", f"db/{info['id']}/log/{info['version'] - 1:016x}")
+def lose_record():
+    cluster = start()
+    for statement in "CREATE TABLE t(x)", *(f"INSERT INTO t VALUES ({it})" for it in (1, 20, 300)):
+        assert sql("shop", statement), sql.error
+    info = json.loads(subprocess.check_output([BIN + "/pagefold", "info", "shop", "--json"]))
+    nodes = json.loads((DATA / "nodes.json").read_text())
+    # So that it folds nothing, while etcd writes its stores.
+    os.kill(next(node["pid"] for node in nodes if node["role"] == "server"), signal.SIGSTOP)
+    time.sleep(3)
+    end(cluster), time.sleep(1)
+    (DATA / "etcd2/kept").mkdir(exist_ok=True)
+    shutil.copy(DATA / "etcd2/member/snap/db", DATA / "etcd2/kept/earlier.db")
+    for member in range(3):
+        assert remove_record(DATA / f"etcd{member}/member/snap/db", f"db/{info['id']}/log/{info['version'] - 1:016x}")
 
-start(BIN)
+
+stored(lose_record, "data", "packs")
+start()
 pf("recover", *SUPERVISOR, limit=60)
 is_whole = within(20, lambda: sql("shop", "SELECT sum(x) FROM t") == 321)
 said = pf("verify", "shop").stderr.strip()

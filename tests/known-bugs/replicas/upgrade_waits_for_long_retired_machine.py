@@ -1,31 +1,32 @@
 #!/usr/bin/python3
 """A machine was retired under 5645dc8, to the end, and is gone. The cluster is restarted under this release with ONE machine
-empty, the successor. The two sound voters wait for the retired machine for ever. 5645dc8 fills the empty one. Needs
-PREVIOUS=the folder of 5645dc8's programs.
+empty, the successor. The two sound voters wait for the retired machine for ever. 5645dc8 fills the empty one.
 
 Breaks D6 (one empty disk heals with no operator).
 
 Cause: e8157351. 5645dc8 left no `took-over` marks, so `count_predecessors` (cluster/src/succession.rs) asks the retired voter,
 though both logs show that it has no vote.
 
-Control: the cluster has run once under this release before.
+Control: this release has retired the machine.
 """
 
-import time
-
-from lib import CONTROL, OLD, TMP, Site, put, rows, run, sh, verdict, within
+from lib import BIN, TMP, Site, put, rows, run, sh, stored, verdict, within
 
 site = Site(
     [dict(groups=[0], rack=(f"r{n:.0f}")) for n in range(3)] + [dict(rack="r0"), dict(rack="r1", server=True)], packs=True
 )
-site.power_on(bin=OLD)
-site.until_well()
-put("shop", "first")
-done = run([OLD + "/pagefold", "cluster", "retire", "m0", "--successor", "m3", "--config", TMP + "/cluster.toml"], 150)
-assert done.returncode == 0, done
-site.power_off()
-if CONTROL:
-    site.power_on(1, 2, 3, 4), site.until_well(asked=1), time.sleep(2), site.power_off()
+
+
+def retire():
+    site.power_on()
+    site.until_well()
+    put("shop", "first")
+    done = run([BIN + "/pagefold", "cluster", "retire", "m0", "--successor", "m3", "--config", TMP + "/cluster.toml"], 150)
+    assert done.returncode == 0, done
+    site.power_off()
+
+
+stored(retire, "packs", "m1", "m2", "m3", "m4")
 sh("rm -r " + site.path(3))
 site.power_on(1, 2, 3, 4)
 found = within(60, lambda: rows("shop", 5))

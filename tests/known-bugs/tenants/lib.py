@@ -13,3 +13,4 @@ from rig.processes import children, kill_tree, stop
 from rig.programs import free_address, port_of, previous, server_log, start, using
 from rig.script import BIN, CONTROL, TMP, clean, give_up, verdict, wait_for
 from rig.tenants import become, guarded, put
+from rig.stored import FOR_EVER, stored
