@@ -23,9 +23,8 @@ its first statement, and the driver sends no `BEGIN` while a transaction is open
 | Let statements run in the stand-in, for every driver. | Not built. After an explicit `BEGIN`, later lone writes would succeed and never be saved. That is the loss which Knex's pool once had. |
 | **Let them run only for a driver that begins by itself.** | Chosen. Such a driver saves no change of rows without a `COMMIT`, and that fails. The server loses two more requests. |
 
-Python's own `BEGIN` is told from the application's in that it is finalized at once, while the application's stays in the cache of statements. That is
-looked up only after a failure. With `cached_statements=0` an explicit `BEGIN` passes for the driver's. Nothing is then saved by half either, but lone
-writes of a program that never rolls back succeed until its next `BEGIN` or `COMMIT` fails, as they do on a local file after a busy error.
+Python's own `BEGIN` is told from the application's in that it is finalized at once, while the application's stays in the cache of statements. That was first
+looked up only after a failure, which [lost writes](#tried-independently). It is now looked up as the next statement starts.
 
 After each query the stand-in is begun anew, or a server that only reads would keep one snapshot for ever.
 
@@ -94,3 +93,34 @@ Knex 3.3 catches the error of `COMMIT`, fulfils `trx.commit()`, and rejects a pr
 | **Fail the connection's next use.** | Done. Only a busy `COMMIT` had left anything to find. After an error that rolls back, such as an unknown outcome, no later call failed, against promise 8. |
 
 So the promise now holds for Knex, with its assumption that the connection is used again. A program that exits after `await trx.commit()` is still told nothing.
+
+## Tried independently
+
+Three random sweeps failed one request of a program, through the tests' proxy, and compared what it had been told with what was saved.
+
+**Python's ways to begin.** The sweep mixed implicit and explicit `BEGIN`, `autocommit=False`, caches of 0, 4 and 128 statements, scripts, DDL, open cursors, attached files
+and trace callbacks, on Python 3.11 and 3.15. It ran 611 trials before the fixes and 1,420 after. On 0.1.0 it found a confirmed commit that lacked writes in 39 of 254 trials, and here in none.
+
+| found | now |
+| --- | --- |
+| Lone writes succeeded unsaved, for good, after an explicit `BEGIN` that was no longer prepared: with no cache, after a long transaction had pushed it out, or from a script. | The driver's `BEGIN` needs a change of rows that is prepared before it and starts next, and must be finalized by then. A bare `BEGIN` is never the one that comes before a change. |
+| `executescript("BEGIN IMMEDIATE")`, followed by a write that is in the cache, makes just the driver's calls. | Left, and in the manual. On a local file such a program loses its lone writes in the same way after a busy error. |
+| With `autocommit=False` the driver begins nothing after a failed `commit()`. Each later write was saved alone, and each later `commit()` failed. That was 29 of 301 trials, and 24 of 254 on 0.1.0. | Those writes are refused until `rollback()`, as PDO's are. Writes to an attached local file are not. |
+| Such a program that never rolls back does not recover. | Left. To begin a transaction for it would lose the lone writes of any program that sends `BEGIN` with `sqlite3_exec`, which looks the same. |
+| Nor does one under implicit `BEGIN` whose own `BEGIN` had failed, or whose every job has a `CREATE` or a write that starts with `WITH`. | Left, and in the manual. Its `isolation_level` may have become `None`, and those statements may be lone ones. |
+
+**Savepoints beside a new trace callback.** The sweep set the callback before a random statement, with and without other hooks and private memory. The program caught every error.
+
+| found | now |
+| --- | --- |
+| After the one busy error of an unheard transaction, an inner `RELEASE` succeeded and was taken for the end. Later writes were saved alone, with no fault at all. | A `RELEASE` that succeeds and leaves the transaction open was an inner one, even in a failed transaction. |
+| With no other hook, a `SAVEPOINT` just after a new callback was blamed for the statement before it, and so forgotten. | That failure is forgotten at the new statement. |
+| In the empty transaction, the `RELEASE` of a savepoint that was made unheard fails and ends it. It takes an outage, and a progress handler or plain mode. | Left, and in the manual. It may be the outermost one, and a program that uses only savepoints would then never get out. |
+
+Later writes were saved alone in 47 of 523 trials before, and in 43 of 1,144 after. In plain mode it was 120 of 516, and 112 of 1,132. Every case that was looked at afterwards is of the last kind.
+
+**"No such table".** Twelve statements met an outage at each request: 576 trials on SQLite 3.40, and 96 on each of eight builds from 3.41 to 3.55, two of them with assertions.
+Valgrind found nothing in 96 more. The one wrong error came from a statement that a function prepared, inside a query that reads no table. The error is now replaced there too.
+
+**Laravel.** It connects again, and repeats the statement, if a lone statement fails with words such as "Lost connection". In a toy, with a trigger that raised those, that freed a stuck worker.
+It was not built. A file can give SQLite only a code, and a worker that runs nothing but transactions sends no statement to fail.

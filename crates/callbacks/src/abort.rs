@@ -358,7 +358,7 @@ impl Abort {
 
 /// Whether a driver that begins transactions by itself would never save the statement's work without a `COMMIT`.
 fn waits_for_commit<'a>(statement: impl StatementView<'a>) -> bool {
-    statement.has_verb(&["insert", "update", "delete", "replace"])
+    statement.changes_rows()
         || !statement.writes() && statement.has_verb(&["select", "with", "values", "pragma"])
 }
 

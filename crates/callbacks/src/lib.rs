@@ -8,6 +8,7 @@
 //! It calls neither SQLite nor the client, and so is tested without either.
 
 mod abort;
+mod beginner;
 pub mod codes;
 mod cookie;
 mod failure;
@@ -20,6 +21,7 @@ mod tracker;
 mod view;
 
 pub use abort::{ALLOW_WRITES, CHECK_EVERY_READ, FORBID_WRITES, Recovery, must_forget_savepoints};
+pub use beginner::OwnBegin;
 pub use failure::{During, Failure};
 pub use hints::Hints;
 pub use machine::{EXCLUSIVE_MODE_REFUSED, FORKED, Machine, RefusedRead};

@@ -20,6 +20,7 @@ use pagefold_transaction::Error;
 use crate::abort::{
     Abort, Recovery, is_making_savepoint, is_releasing_outermost, may_be_flushing, must_forget_savepoints,
 };
+use crate::beginner::{Beginner, OwnBegin};
 use crate::cookie::{CookieSkew, User};
 use crate::nesting::Nesting;
 use crate::stalled::Stalled;
@@ -59,8 +60,8 @@ pub struct Machine<H: HostView> {
     stalled: Stalled,
     /// Whether a transaction has met a failure since the application last began one.
     is_rollback_owed: bool,
-    /// The `BEGIN` of that one, if its driver may have sent that by itself.
-    own_begin: Option<usize>,
+    /// Who has begun that one.
+    beginner: Beginner,
     /// Whether that one's driver would never commit again if its `ROLLBACK` failed.
     needs_late_rollback: bool,
     /// Whether such a driver has yet to end it.
@@ -128,7 +129,7 @@ impl<H: HostView> Default for Machine<H> {
             unheard_ending: None,
             stalled: Stalled::default(),
             is_rollback_owed: false,
-            own_begin: None,
+            beginner: Beginner::default(),
             needs_late_rollback: false,
             is_thought_open: false,
             has_left_transaction: false,
@@ -159,6 +160,7 @@ impl<H: HostView> Machine<H> {
     /// That can't be if the statement which is running `is_first` to go unheard.
     pub fn note_unheard_spell(&mut self, host: &H, is_first: bool) {
         (self.stepping, self.relayed_commit, self.unheard_ending) = (None, None, None);
+        self.has_told_failure &= !is_first;
         self.abort.note_unheard_spell(host);
         let (is_open, has_failed) = (!host.autocommit(), self.has_failed());
         self.nesting.note_unheard_spell(is_open, has_failed, is_first || self.is_writing());
@@ -251,20 +253,18 @@ impl<H: HostView> Machine<H> {
         self.has_left_transaction = false;
     }
 
-    /// A transaction is being opened, by this statement if that may be a driver's own `BEGIN`.
-    pub fn note_own_begin(&mut self, statement: Option<usize>) {
-        self.own_begin = statement;
+    /// A statement is starting outside a transaction. It may be this `kind` of a driver's own `BEGIN`.
+    pub fn note_opening(&mut self, host: &H, statement: H::Statement<'_>, kind: Option<OwnBegin>) {
+        self.beginner = Beginner::of(host, statement, kind);
         self.abort.forget_refusal();
-    }
-
-    /// Whether the driver would send no `BEGIN` while a transaction is open, and a `COMMIT` after any change of rows. It
-    /// keeps the application's statements prepared, and not its own.
-    fn begins_by_itself(&self, host: &H) -> bool {
-        self.own_begin.is_some_and(|id| !host.prepared().any(|it| it.id() == id && it.begins()))
     }
 
     /// Any other of its statements is starting.
     pub fn follow_driver(&mut self, host: &H, statement: H::Statement<'_>) {
+        if self.beginner.note_start(host, statement) == Some(OwnBegin::AfterEnd) {
+            // Until a `ROLLBACK` has succeeded it would begin nothing, and each of its writes would be saved alone.
+            self.note_driver(true);
+        }
         if !self.is_thought_open {
             return;
         }
@@ -428,10 +428,10 @@ impl<H: HostView> Machine<H> {
     ///
     /// A driver that begins by itself would stay in that for good, if its application gives up at each error and never rolls
     /// back. So only one statement is refused. Later ones run, and their commit fails.
-    pub fn note_reopened(&mut self, host: &H) {
+    pub fn note_reopened(&mut self) {
         let has_refused = self.abort.has_refused();
         self.abort.note_reopened(self.is_locked());
-        if has_refused && self.nesting.goes_on() && self.begins_by_itself(host) {
+        if has_refused && self.nesting.goes_on() && self.beginner.begins_before_changes() {
             self.abort.relent();
         }
         // Its `BEGIN` was not the application's.

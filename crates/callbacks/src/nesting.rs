@@ -100,12 +100,13 @@ impl Nesting {
         statement: impl StatementView<'a>,
         is_open: bool,
         has_failed: bool,
-        was_refused: impl FnOnce() -> bool,
+        was_refused: impl Fn() -> bool,
     ) {
         if matches!(self.opening, Opening::None) && !is_open {
             self.opening = Opening::Closed;
         }
-        if matches!(self.opening, Opening::None) && !has_failed && statement.has_verb(&["release"]) {
+        let is_released = || statement.has_verb(&["release"]) && !(has_failed && was_refused());
+        if matches!(self.opening, Opening::None) && is_released() {
             // It was not the outermost after all. Its savepoint was made unheard.
             self.opening = Opening::Other(Vec::new());
         }

@@ -186,6 +186,11 @@ pub trait StatementView<'a>: Copy {
     /// Whether it has columns.
     fn returns_rows(self) -> bool;
 
+    /// Whether its first word is that of a change of rows.
+    fn changes_rows(self) -> bool {
+        self.has_verb(&["insert", "update", "delete", "replace"])
+    }
+
     /// Whether it is `BEGIN`.
     fn begins(self) -> bool {
         self.has_verb(&["begin"])

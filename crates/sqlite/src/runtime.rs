@@ -5,6 +5,8 @@
 use std::ffi::CStr;
 use std::sync::OnceLock;
 
+use pagefold_callbacks::OwnBegin;
+
 /// What the driver that has begun a transaction does when that fails.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Habit {
@@ -16,8 +18,8 @@ pub enum Habit {
     NeedsLateRollback,
     /// PDO's `beginTransaction` moreover throws until then, and Laravel sends no `ROLLBACK` after a failed `COMMIT`.
     NeverBeginsAgain,
-    /// Python's `sqlite3` sends these before a change of rows, if no transaction is open. So may its application.
-    MayBeginByItself,
+    /// Python's `sqlite3` sends such a one by itself. So may its application.
+    MayBeginByItself(OwnBegin),
 }
 
 impl Habit {
@@ -25,6 +27,7 @@ impl Habit {
         static IS_NODE: OnceLock<bool> = OnceLock::new();
         static IS_PHP: OnceLock<bool> = OnceLock::new();
         static IS_PYTHON: OnceLock<bool> = OnceLock::new();
+        static HAS_AUTOCOMMIT_OPTION: OnceLock<bool> = OnceLock::new();
         let is_php = || has_symbol(&IS_PHP, c"zend_execute");
         let is_node = || has_symbol(&IS_NODE, c"napi_create_function");
         match begin {
@@ -32,10 +35,14 @@ impl Habit {
             b"BEGIN TRANSACTION" if is_node() => Self::NeedsLateRollback,
             b"BEGIN" if is_php() => Self::NeverBeginsAgain,
             _ if is_php() => Self::NeedsLateRollback,
-            b"BEGIN" | b"BEGIN " | b"BEGIN DEFERRED" | b"BEGIN IMMEDIATE" | b"BEGIN EXCLUSIVE"
+            // Both that function and `autocommit=False` came with Python 3.12.
+            b"BEGIN" if has_symbol(&HAS_AUTOCOMMIT_OPTION, c"PyErr_GetRaisedException") => {
+                Self::MayBeginByItself(OwnBegin::AfterEnd)
+            }
+            b"BEGIN " | b"BEGIN DEFERRED" | b"BEGIN IMMEDIATE" | b"BEGIN EXCLUSIVE"
                 if has_symbol(&IS_PYTHON, c"Py_Initialize") =>
             {
-                Self::MayBeginByItself
+                Self::MayBeginByItself(OwnBegin::BeforeChange)
             }
             _ => Self::Sound,
         }
@@ -44,6 +51,10 @@ impl Habit {
     /// Whether its transactions must write under the lock, so that no conflict fails their `COMMIT`.
     pub fn mishandles_failed_commit(self) -> bool {
         matches!(self, Self::HidesFailedCommit | Self::NeverBeginsAgain)
+    }
+
+    pub fn own_begin(self) -> Option<OwnBegin> {
+        if let Self::MayBeginByItself(kind) = self { Some(kind) } else { None }
     }
 
     pub fn needs_late_rollback(self) -> bool {

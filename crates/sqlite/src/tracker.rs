@@ -113,7 +113,7 @@ impl<'a> IdleFile<'a> {
     pub fn reopen(self) -> Option<()> {
         if self.host.autocommit() {
             self.host.execute(c"BEGIN");
-            self.enter().filter(|_| !self.host.autocommit())?.machine.note_reopened(&self.host);
+            self.enter().filter(|_| !self.host.autocommit())?.machine.note_reopened();
         }
         Some(())
     }

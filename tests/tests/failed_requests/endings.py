@@ -16,7 +16,7 @@ import cases
 import refusals
 import scenarios
 from cases import clients, every_k, failure_of
-from proxy import UNAVAILABLE, Fault, Proxy
+from proxy import UNAVAILABLE, VICTIM, Fault, Proxy
 from refusals import ADD, LOG, OPEN_QUERY, added
 from scenarios import FIRST_HALF, HALVES, SCENARIOS
 from trial import load, perform
@@ -217,6 +217,25 @@ def a_program_that_never_rolls_back_gets_over_a_failed_transaction():
             assert saved[2:] == [True] * 3 and added(other) == 2 * sum(saved), (kind, level, first, saved)
 
 
+def no_lone_write_is_confirmed_in_a_failed_transaction_that_the_program_has_begun():
+    """Its `BEGIN` is no longer prepared by the time of the failure, and yet was not the driver's."""
+    ways = (0, "execute"), (1, "execute"), (4, "execute"), (128, "executescript")
+    for (kept, call), begin in itertools.product(ways, ("BEGIN", "BEGIN IMMEDIATE")):
+        name = cases.new_database(LOG)
+        cases.proxy.arm(None, 0)
+        os.environ["PAGEFOLD_CACHE"] = "0B"
+        uri = f"file:{name}?vfs=pagefold&token={VICTIM}-{name}"
+        with closing(sqlite3.connect(uri, uri=True, isolation_level=None, cached_statements=kept)) as db:
+            # Nothing tells a script's `BEGIN IMMEDIATE` from the driver's once the write that follows it is prepared.
+            assert failure_of(db, *[ADD] * (call == "execute" or begin == "BEGIN")) == 0
+            getattr(db, call)(begin)
+            assert failure_of(db, ADD, *(f"SELECT {n}" for n in range(5))) == 0
+            fail_a_read(db)
+            assert all(failure_of(db, ADD) for _ in range(4)), (kept, call, begin)
+            db.rollback()
+            assert failure_of(db, ADD) == 0
+
+
 def queries_do_not_grow_stale_in_a_failed_transaction_that_is_never_rolled_back():
     with clients(LOG) as (db, other):
         db.isolation_level = ""
@@ -247,6 +266,26 @@ def a_transaction_that_may_have_gone_unheard_is_busy_once_in_plain_mode_too():
     in_plain_mode("a_transaction_that_may_have_gone_unheard_is_busy_once")
 
 
+def nothing_is_saved_after_the_release_of_an_unheard_savepoint_in_a_failed_transaction():
+    def go_on(db, other, end):
+        for sql in "RELEASE item", ADD, "SAVEPOINT item", ADD, ADD:
+            failure_of(db, sql)
+        assert failure_of(db, end) and added(other) == 0, end
+
+    for begin, end in ("BEGIN", "COMMIT"), ("SAVEPOINT top", "RELEASE top"):
+        with clients(LOG) as (db, other):
+            assert failure_of(db, OPEN_QUERY) == 0
+            db.set_progress_handler(int, 1000), db.set_authorizer(lambda *_: 0), db.set_trace_callback(len)
+            assert failure_of(db, begin, "SAVEPOINT item", ADD) & 0xFF == SQLITE_BUSY
+            go_on(db, other, end)
+        with clients(LOG) as (db, other):
+            assert failure_of(db, begin, ADD) == 0
+            fail_a_read(db)
+            db.set_trace_callback(len)
+            assert failure_of(db, "SAVEPOINT item") == 0
+            go_on(db, other, end)
+
+
 def an_outage_is_never_taken_for_a_missing_table_or_column():
     changes = "CREATE TABLE orders(a)", "ALTER TABLE log ADD COLUMN more", "DROP TABLE halves"
     uses = "SELECT * FROM orders", "INSERT INTO orders VALUES (1)", "SELECT more FROM log", "CREATE TABLE halves(a)"
@@ -263,6 +302,17 @@ def an_outage_is_never_taken_for_a_missing_table_or_column():
                 cases.proxy.disarm()
                 db.rollback()
                 assert failure_of(db, "SELECT * FROM absent") == sqlite3.SQLITE_ERROR
+
+
+def an_outage_is_never_taken_for_a_missing_table_inside_a_function():
+    for k in every_k():
+        with clients(LOG) as (db, other):
+            db.create_function("look", 0, lambda db=db: failure_of(db, "SELECT * FROM orders"))
+            assert failure_of(db, OPEN_QUERY) == failure_of(other, "CREATE TABLE orders(a)") == 0
+            cases.proxy.arm(Fault.OUTAGE, k)
+            [(code,)] = db.execute("SELECT look()")
+            assert code & 0xFF in (0, *cases.OUTAGE_CODES), (k, code)
+            cases.proxy.disarm()
 
 
 def an_outage_is_never_taken_for_a_missing_table_in_plain_mode_either():

@@ -152,10 +152,13 @@ cases! {
     an_interrupted_commit_that_loses_in_plain_mode_does_not_outwait_its_busy_handler,
     nothing_is_saved_of_a_transaction_that_catches_its_errors_and_goes_on,
     a_program_that_never_rolls_back_gets_over_a_failed_transaction,
+    no_lone_write_is_confirmed_in_a_failed_transaction_that_the_program_has_begun,
     queries_do_not_grow_stale_in_a_failed_transaction_that_is_never_rolled_back,
     a_transaction_that_may_have_gone_unheard_is_busy_once,
     a_transaction_that_may_have_gone_unheard_is_busy_once_in_plain_mode_too,
+    nothing_is_saved_after_the_release_of_an_unheard_savepoint_in_a_failed_transaction,
     an_outage_is_never_taken_for_a_missing_table_or_column,
+    an_outage_is_never_taken_for_a_missing_table_inside_a_function,
     an_outage_is_never_taken_for_a_missing_table_in_plain_mode_either,
     a_write_whose_reset_could_not_be_heard_is_refused_before_its_first_row,
 }

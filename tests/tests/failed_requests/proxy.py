@@ -30,7 +30,8 @@ ABANDONED = bytes([1, 3])
 UNAVAILABLE = bytes([1, 4, 6]) + b"outage"
 DROPPED = bytes([1, 5])
 DENIED = bytes([1, 8, 6]) + b"denied"
-OVERLOADED = bytes([1, 9])
+#: Too many requests, and no time to stay away for.
+OVERLOADED = bytes([1, 13, 0, 0, 0])
 
 #: An outage ends after this many refusals, even if the application has not yet been told of any.
 LONGEST_OUTAGE = 5

@@ -95,7 +95,7 @@ fn no_run_of_events_short_of_an_unlock_lets_a_failed_transaction_read_write_or_c
                 2 => _ = machine.report_late(Some(&host)),
                 3 => _ = machine.read_failed(Some(&host), &outage()),
                 4 => _ = machine.note_failed_reset(&host),
-                5 => machine.note_reopened(&host),
+                5 => machine.note_reopened(),
                 _ => machine.heed(Ok(())),
             }
             assert!(machine.check_read(Some(&host)).is_err(), "seed {seed}");
@@ -131,7 +131,7 @@ fn an_unasked_rollback_is_replaced_by_an_empty_transaction_that_cannot_commit() 
     machine.read_failed(Some(&in_transaction(&[stepped(MODULES), write])), &outage());
     unlock(&mut machine, &in_transaction(&[write]), codes::LOCK_NONE);
     assert_eq!(machine.note_end(write), Some(Recovery::Reopen));
-    machine.note_reopened(&in_transaction(&[]));
+    machine.note_reopened();
     assert!(machine.note_start(&in_transaction(&[commit]), commit).is_some());
 }
 

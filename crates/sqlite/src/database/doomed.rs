@@ -34,7 +34,7 @@ impl Database {
         let habit = statement.sql().filter(|_| host.autocommit() && statement.begins()).map(Habit::of);
         if host.autocommit() {
             self.writer_rule.habit = habit.unwrap_or_default();
-            self.machine.note_own_begin((habit == Some(Habit::MayBeginByItself)).then(|| statement.id()));
+            self.machine.note_opening(host, statement, habit.and_then(Habit::own_begin));
         }
         match habit {
             Some(habit) => self.machine.note_driver(habit.needs_late_rollback()),

@@ -311,8 +311,10 @@ impl Contents for Database {
 
     fn failed(&mut self, failure: Failure) {
         self.host.inspect(|host| self.machine.note_failure(host));
-        // A backup looks the same, and is preparing nothing.
-        self.host.filter(Host::is_between_statements).inspect(|host| host.fail_preparation(failure.code));
+        // A statement may be being prepared between others, or by a function that another has called.
+        let may_be_preparing =
+            |host: &Host| host.is_between_statements() || failure.code & 0xff == ffi::IOERR;
+        self.host.filter(may_be_preparing).inspect(|host| host.fail_preparation(failure.code));
         self.may_be_untold = self.host.is_some_and(|host| host.is_loading_schema());
         self.last_error = failure.message;
     }

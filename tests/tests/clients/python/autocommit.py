@@ -90,6 +90,19 @@ class Autocommit(Case):
             db.execute("INSERT INTO log VALUES (3)")
         self.assertEqual(column("SELECT * FROM log"), [3])
 
+    def test_no_write_is_saved_alone_after_a_lost_commit_though_the_driver_begins_no_more(self):
+        db = sqlite3.connect("file:shop?vfs=pagefold&writers=many", uri=True, autocommit=False)
+        rival = pagefold.connect("shop", autocommit=True, writers="many")
+        db.execute("INSERT INTO log SELECT count(*) FROM log")
+        rival.execute("INSERT INTO log VALUES ('rival')")
+        self.assertRaises(sqlite3.OperationalError, db.commit)
+        for _ in range(3):
+            self.assertRaises(sqlite3.Error, db.execute, "INSERT INTO log VALUES ('half')")
+        db.rollback()
+        with db:
+            db.execute("INSERT INTO log VALUES ('whole')")
+        self.assertEqual(column("SELECT * FROM log"), ["rival", "whole"])
+
     def test_a_function_refuses_a_stock_dialect_that_would_not_commit(self):
         stock = sqlalchemy.create_engine("sqlite:///file:shop?vfs=pagefold&uri=true", connect_args={"autocommit": True})
         self.assertRaisesRegex(sqlalchemy.exc.SQLAlchemyError, "autocommit", pagefold.sqlalchemy.transaction, stock, self.fail)
