@@ -5,7 +5,7 @@ Cause: Laravel sends no ROLLBACK after a failed COMMIT, and PDO then refuses eac
 control has no rival.
 """
 
-from lib import MODE, call, connect, must, serve, under_run, verdict
+from lib import MODE, TMP, call, connect, must, serve, under_run, verdict
 
 PROGRAM = """
     [$db, $races] = [new PDO("sqlite:shop.db"), $argv[1] != "control"];
@@ -25,6 +25,6 @@ PROGRAM = """
 serve(None, "--turn-lease", "0")
 db = connect("shop")
 db.executescript("CREATE TABLE stock AS SELECT 100 AS n; CREATE TABLE orders(guest)")
-must(call([*under_run("shop.db=shop"), "php", "-r", PROGRAM, MODE], PAGEFOLD_WRITERS="many"))
+must(call([*under_run("shop.db=shop"), "php", "-r", PROGRAM, MODE], cwd=TMP, PAGEFOLD_WRITERS="many"))
 guests = [guest for (guest,) in db.execute("SELECT guest FROM orders")]
 verdict(len(guests) != 4, f"only the first of four orders had a rival; saved: {guests}")
