@@ -13,6 +13,7 @@ const { busy } = require("./errors");
  * @property {boolean} [hasStarted] It has asked for a level.
  * @property {Level} [lost] The one whose commit has just failed.
  * @property {boolean} [isOver]
+ * @property {boolean} [isQuery] It runs a statement of the program's.
  * @property {boolean} [readsToWrite] Its queries decide what it writes, so they must not see another's unsaved rows.
  * @property {boolean} [hasTurn] Its statement has been admitted, and has yet to run.
  * @property {Level} [undoes] It tells subscribers that this is about to be rolled back.

@@ -5,6 +5,11 @@ const { busy } = require("./errors");
 const { turns } = require("./requests");
 
 const LONGEST_WAIT_MS = 10_000;
+// Shorter than that wait, so that those in line get their turn.
+const [LONGEST_LEFT_MS, LEFT_CHECK_MS] = [5000, 250];
+const LEFT_OPEN =
+  "a TypeORM transaction has been rolled back, 5 s after its released query runner or its function under pagefold.retry left it open. " +
+  "Commit it or roll it back first. See docs/frameworks.md#typeorm";
 const IN_THE_WAY =
   "a transaction has kept this write waiting for 10 s. If it awaits the write, make the write through the transaction's own manager, as by " +
   "manager.withRepository(repository) or a subscriber's event.manager, or call pagefold.joinTransactions(dataSource). See docs/frameworks.md#typeorm";
@@ -55,6 +60,7 @@ class Levels {
   raw = new WeakMap();
   /** A statement has been admitted, and has yet to run. */
   #isTaken = false;
+  #lastRan = 0;
 
   /** @param {import("better-sqlite3").Database} db */
   constructor(db) {
@@ -77,6 +83,7 @@ class Levels {
 
   letNextGo() {
     this.#isTaken = false;
+    this.#lastRan = performance.now();
     this.noticeEnd();
   }
 
@@ -115,6 +122,29 @@ class Levels {
     } finally {
       this.close(this.innermost.outermost, "undone");
     }
+  }
+
+  /**
+   * Rolls a transaction back once its owner has gone and it has stood still for 5 s. It would keep all other writers out for good.
+   * @param {Level} level
+   * @param {() => boolean} isLeft
+   */
+  rollBackIfLeft(level, isLeft) {
+    let since = performance.now();
+    const look = () => {
+      if (level.end) return;
+      if (!isLeft()) since = performance.now();
+      if (performance.now() < Math.max(since, this.#lastRan) + LONGEST_LEFT_MS) return void setTimeout(look, LEFT_CHECK_MS).unref();
+      // That frees the code which it has started. A raw one is known by its owner instead, and must go on refusing that.
+      level.isGivenUp ||= this.raw.get(level.owner ?? this) !== level;
+      process.emitWarning(LEFT_OPEN, { code: "PAGEFOLD_LEFT_OPEN" });
+      try {
+        this.rollBackAll();
+      } catch (error) {
+        process.emitWarning(/** @type {Error} */ (error));
+      }
+    };
+    look();
   }
 
   /** @param {Waiter} waiter */

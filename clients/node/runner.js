@@ -37,6 +37,11 @@ const runnerOfOneCaller = (Shared) =>
      * @type {{ level: Level, exit: Level, binds: boolean } | undefined}
      */
     #failed;
+    /**
+     * Ends after a BEGIN that is under way and all that was sent behind it, and fails if that BEGIN does.
+     * @type {Promise<unknown> | undefined}
+     */
+    #line;
 
     /**
      * @param {any} shared The driver's own runner.
@@ -91,15 +96,33 @@ const runnerOfOneCaller = (Shared) =>
       return Object.defineProperty((this.dataSource ?? this.connection).createEntityManager(deputy), "queryRunner", { get });
     }
 
-    /** @param {[string, ...unknown[]]} args */
+    /**
+     * What is sent behind a BEGIN waits for it, as on PostgreSQL, since only then is its transaction known.
+     * @param {[string, ...unknown[]]} args
+     */
     async query(...args) {
+      const [before, begins] = [this.#line, BEGIN.test(args[0])];
+      // A subscriber's statement may be awaited by the one that it has heard of.
+      if (!(before || begins) || currentScope().calls.some((it) => it.runner === this && it.isQuery && !it.isOver)) return this.#query(args);
+      const sent = before ? before.then(() => this.#query(args)) : this.#query(args);
+      const line = (this.#line = begins ? sent : sent.catch(() => before));
+      line.catch(() => {});
+      try {
+        return await sent;
+      } finally {
+        if (this.#line === line) this.#line = undefined;
+      }
+    }
+
+    /** @param {[string, ...unknown[]]} args */
+    async #query(args) {
       const raw = this.#raw();
       // One that an error has ended refuses writes until the program knows of that.
       if (raw?.end) raw.isGivenUp = BEGIN.test(args[0]) || ROLLBACK.test(args[0]);
       if (raw?.isGivenUp && ROLLBACK.test(args[0])) return;
       const { readsToWrite, isOver } = this.#call();
       /** @type {Call} */
-      const call = { runner: this, home: this.#own(), begun: [], readsToWrite: readsToWrite && !isOver };
+      const call = { runner: this, home: this.#own(), begun: [], readsToWrite: readsToWrite && !isOver, isQuery: true };
       try {
         return await during(call, () => super.query(...args));
       } finally {
@@ -164,11 +187,14 @@ const runnerOfOneCaller = (Shared) =>
 
     async release() {
       if (this.#failed) this.#failed.binds = true;
-      const [levels, raw, request] = [this.#levels, this.#levels.raw.get(this), currentRequest()];
+      if (this.#line) await this.#line.catch(() => {});
+      const [levels, raw, request, turn] = [this.#levels, this.#levels.raw.get(this), currentRequest(), turns.getStore()];
+      // Not at once, since SQLite's runner may be used after its release, and its commit may be under way.
+      if (this.#isByHand && this.#whole.begun[0]?.depth === 1) levels.rollBackIfLeft(this.#whole.begun[0], () => true);
       await super.release();
       if (!raw || raw.end) return;
       // A function under `retry` has the connection to itself.
-      if (request) return void levels.raw.set(request, raw);
+      if (request) return levels.raw.set(request, raw), levels.rollBackIfLeft(raw, () => Boolean(turn?.isOver));
       levels.rollBackAll();
       throw new Error(NO_OWNER);
     }

@@ -235,6 +235,42 @@ test("once an error has ended a runner's own BEGIN, it saves nothing until its R
   assert.deepEqual(lines(), ["ROLLBACK", "BEGIN"]);
 });
 
+test("statements that are sent behind a runner's own BEGIN, before it has answered, run in their order", async () => {
+  const runner = (await openTypeORM()).createQueryRunner();
+  await add(runner, "prepared");
+  for (const end of ["ROLLBACK", "COMMIT"]) await Promise.all([runner.query("BEGIN"), add(runner, end), runner.query(end), add(runner, "after"), runner.release()]);
+  assert.deepEqual(lines(), ["prepared", "after", "COMMIT", "after"]);
+});
+
+test("what was sent behind a runner's own BEGIN is not saved if that fails", async () => {
+  const runner = (await openTypeORM()).createQueryRunner();
+  assert.deepEqual(await Promise.all([runner.query("BEGIN NONSENSE"), add(runner, 1), add(runner, 2)].map(isDone)), [false, false, false]);
+  await add(runner, "later");
+  assert.deepEqual(lines(), ["later"]);
+});
+
+test("a transaction that a released runner has left open may still be committed, and does not keep others out for good", async () => {
+  const source = await openTypeORM();
+  const runner = source.createQueryRunner();
+  await runner.startTransaction(), await add(runner, "saved"), await runner.release(), await runner.commitTransaction();
+  await runner.startTransaction(), await add(runner, "left"), await runner.release();
+  await add(source, "later");
+  for (const step of [() => add(runner, "late"), () => runner.manager.save("sales", { buyer: "late" }), () => runner.commitTransaction()]) {
+    await assert.rejects(step(), pagefold.isBusy);
+  }
+  assert.deepEqual([lines(), column("SELECT buyer FROM sales")], [["saved", "later"], []]);
+});
+
+test("nor does one that a function under retry has left open", async () => {
+  const source = await openTypeORM();
+  const leave = pagefold.retry(async (line) => (await source.query("BEGIN"), await add(source, line), AsyncResource.bind((sql) => source.query(sql))));
+  await (await leave("saved"))("COMMIT");
+  const send = await leave("left");
+  await add(source, "later");
+  for (const sql of ["INSERT INTO log VALUES ('late')", "COMMIT"]) await assert.rejects(send(sql), pagefold.isBusy);
+  assert.deepEqual(lines(), ["saved", "later"]);
+});
+
 test("a subscriber's own manager is its transaction's, also for a nested one's write in a queue", async () => {
   const source = await openTypeORM();
   source.subscribers.push({ afterInsert: ({ manager, entity }) => add(manager, entity.buyer) });
