@@ -164,7 +164,12 @@ function watch(db, sql, isPrograms, run) {
     throw new TypeError("a transaction's function can't commit; that is done once it has returned");
   }
   const request = currentRequest();
-  if (transactions().get(db)?.isAbandoned && !ENDING.test(sql)) db.exec("ROLLBACK");
+  if (transactions().get(db)?.isAbandoned && !ENDING.test(sql)) {
+    db.exec("ROLLBACK");
+    // This statement may be that transaction's own, and would now be saved by itself.
+    noteLossOf(db);
+    if (!NO_WRITE.test(sql)) checkNotLost(db);
+  }
   const transaction = transactions().get(db);
   if (transaction?.mayAwait && request && request !== transaction.request && !isLent(db)) {
     throw busy("the connection is in another request's transaction, which may yet be rolled back");

@@ -271,6 +271,16 @@ test("nor does one that a function under retry has left open", async () => {
   assert.deepEqual(lines(), ["saved", "later"]);
 });
 
+test("a job's transaction is saved whole or not at all, if the function under retry that has started it ends with a busy error", async () => {
+  const [source, begun, failed] = [await openTypeORM(), gate(), gate()];
+  let job;
+  const start = () => isDone(source.transaction(async (it) => (await add(it, 1), begun.open(), await failed, add(it, 2))));
+  const request = pagefold.retry(async () => ((job = start()), await begun, Promise.reject(Object.assign(new Error("busy"), { code: "SQLITE_BUSY" }))));
+  await assert.rejects(request(), pagefold.isBusy);
+  failed.open();
+  assert.deepEqual((await job) ? [1, 2] : [], lines());
+});
+
 test("a subscriber's own manager is its transaction's, also for a nested one's write in a queue", async () => {
   const source = await openTypeORM();
   source.subscribers.push({ afterInsert: ({ manager, entity }) => add(manager, entity.buyer) });
