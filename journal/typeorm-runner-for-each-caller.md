@@ -92,3 +92,19 @@ would refuse sooner, but typeorm-transactional inspects that method. Under `retr
 
 After its own `ROLLBACK` such a runner is free at once, so a late item is saved by itself, as on PostgreSQL. So is a queue's write between `rollbackTransaction()` and `release()`.
 Both are in no transaction, and are confirmed and saved, so they stay.
+
+## Strict joining, tried independently
+
+77 steps of TypeORM's manual gave the same answers as on `:memory:`: cascades, `save` of arrays, trees, the cache, query builders, pagination, subscribers, migrations and
+`synchronize`, each bare, in a transaction, nested and by a runner. SQLite's driver has no streams. A raw `BEGIN` in an outage, in four forms, left nothing stuck.
+
+A sweep ran two processes against a server that was paused or killed every few seconds. It mixed four ways to begin, nesting, caught errors and jobs, with and without `retry`.
+In about 8,400 transactions and 38 faults no confirmed write was lost, but 8 jobs were saved and told that they were not. After the fix, 8,200 with `retry` and 35 faults had none.
+
+| found | cure |
+| --- | --- |
+| After a busy error, `retry` rolls back what its function has left open, just before the next statement. If that was a job's transaction, the statement was its own, and was saved alone. | The statement is checked again after that rollback. The job still fails, with nothing saved. |
+| A transaction that a released runner or a function under `retry` had left open kept every later write out for good. | It is rolled back once it has stood still for 5 s. Doing so at once would stop programs that commit after `release()`, which SQLite's runner allows, or that do not await their commit. |
+| A write that was sent behind a runner's unanswered `BEGIN` overtook it, or waited 10 s for its own transaction. | Such statements run in their order, and fail if the `BEGIN` does. |
+
+The last cure does not reach the data source under `retry`, which has a new runner for each statement.

@@ -165,6 +165,7 @@ async function sweep(transact, hasJobs) {
   for (let round = 0; round < 150; round++) {
     const [writes, all] = [[], []];
     const keep = (promise) => (all.push(promise.catch(() => {})), promise);
+    const confirm = (write) => Object.assign(write, { ok: true, isLate: write.around[0]?.hasFailed });
     const startJob = () => {
       const [how, write] = [draw(3), { id: ++id, around: [] }];
       const job = () => (how ? source.manager[how > 1 ? "save" : "insert"]("sales", { id: write.id, buyer: "" }) : transact(source, (it) => it.insert("sales", { id: write.id, buyer: "" })));
@@ -174,7 +175,7 @@ async function sweep(transact, hasJobs) {
       for (let steps = 1 + draw(3); steps > 0; steps--) {
         if (hasJobs && draw(4) === 0) startJob();
         const [kind, write] = [draw(41), { id: ++id, around }];
-        if (kind < 20) writes.push(write), await keep(manager[kind < 12 ? "save" : "insert"]("sales", { id, buyer: "" }).then(() => (write.ok = true)));
+        if (kind < 20) writes.push(write), await keep(manager[kind < 12 ? "save" : "insert"]("sales", { id, buyer: "" }).then(() => confirm(write)));
         else if (kind < 24) await manager.find("sales", { take: 1 });
         else if (kind < 28) await nextTurn();
         else if (kind < 32) assert.equal(around.length, 0);
@@ -185,14 +186,15 @@ async function sweep(transact, hasJobs) {
     const nest = (begin, around) => {
       const own = {};
       const items = (its) => Promise.all(Array.from({ length: 1 + draw(3) }, () => keep(item(its, [...around, own]))));
-      return keep(begin(items).then(() => (own.ok = true)));
+      const noteFailure = (error) => ((own.hasFailed = true), Promise.reject(error));
+      return keep(begin((its) => items(its).catch(noteFailure)).then(() => (own.ok = true)));
     };
     for (let left = 2; left > 0; left--) nest((work) => transact(source, work), []);
     keep(item(source.manager, []));
     while (all.length > 0) await all.shift();
     const due = writes.filter((it) => it.ok && it.around.every((level) => level.ok)).map((it) => it.id);
     // A runner is free after its own ROLLBACK, as on PostgreSQL, so a late item is saved by itself.
-    const isLate = (it) => transact === byStatements && writes.some((write) => write.id === it && write.ok && !write.around[0]?.ok && !due.includes(it));
+    const isLate = (it) => transact === byStatements && writes.some((write) => write.id === it && write.isLate);
     assert.deepEqual(column("SELECT id FROM sales ORDER BY id").filter((it) => !isLate(it)), due);
     saved += due.length;
     db.exec("DELETE FROM sales");
