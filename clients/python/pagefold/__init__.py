@@ -76,14 +76,12 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
     leftovers = _cursors.Leftovers(db)
 
     def run(attempt: _attempt.Attempt) -> _T:
-        attempt.is_bare, is_nested = True, db.in_transaction
+        attempt.is_bare = True
+        attempt.begin(db, db.execute)
         try:
-            # A signal's exception comes as soon as the wait is over, and so with the lock.
-            with attempt.beginning():
-                db.execute(attempt.begin_statement(db))
             return finish(attempt)
         finally:
-            if db.in_transaction and not is_nested:
+            if db.in_transaction:
                 db.execute("ROLLBACK")
 
     def finish(attempt: _attempt.Attempt) -> _T:

@@ -105,6 +105,19 @@ class Attempt:
             if self.db is not None and self._usual_wait_ms:
                 _locking.ask(self.db, f"PRAGMA busy_timeout = {self._usual_wait_ms}")
 
+    def begin(self, db: sqlite3.Connection, execute: Callable[[str], T]) -> T:
+        """Runs that statement. A signal's exception comes as the wait ends, and so with the lock, which is given back."""
+        was_idle = False
+        try:
+            with self.beginning():
+                statement, was_idle = self.begin_statement(db), not db.in_transaction
+                return execute(statement)
+        except BaseException as error:
+            # If SQLite has refused the statement, then an open transaction is another thread's.
+            if was_idle and not code_of(error) and db.in_transaction:
+                db.execute("ROLLBACK")
+            raise
+
     def call(self, work: Callable[[], T]) -> T:
         """Calls the function. The commit must come next."""
         self._whole.note_progress()

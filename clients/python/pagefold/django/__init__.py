@@ -40,15 +40,7 @@ def transaction(work: Callable[[], _T], *, using: str | None = None, timeout: fl
             if attempt.db is not None or not str(sql).startswith("BEGIN"):
                 return execute(sql, *more)
             _autocommit.refuse_in_django(connection.connection)
-            db, is_nested = connection.connection, connection.connection.in_transaction
-            try:
-                with attempt.beginning():
-                    return execute(attempt.begin_statement(db), *more)
-            except BaseException:
-                # A signal's exception comes as soon as the wait is over, and so with the lock. `atomic` would not roll back.
-                if db.in_transaction and not is_nested:
-                    db.execute("ROLLBACK")
-                raise
+            return attempt.begin(connection.connection, lambda statement: execute(statement, *more))
 
         def before_hooks() -> None:
             """They run once, and may save anything. Nobody repeats them, so their transactions take the lock."""
