@@ -30,3 +30,18 @@ None of these was built.
 | Renew only once the waiting thread has read the grant | A silent waiter is passed over, so it needs the heartbeat in the line too. |
 | Have the heartbeat send `End` after that second | The others would wait 1 s and not up to 4. But a handler that returns would then find its request lost, and give a busy error before its time. |
 | Make the connection usable after the jump | Its frames are gone with a mutex held and a call half made. Nothing tells that from a handler that is using its own connection. It gives I/O errors, as before. |
+
+## Tried independently
+
+**A sweep with handlers that sleep 1 to 5 s.** Each of 3 databases had 7 processes, in both modes, of which 4 had such a handler. They took the lock and checked its ids, held rows of `RETURNING`,
+read and then wrote after a plain `BEGIN`, or only read. Four seeds ran for 6 minutes in all, two of them with 13 kills of the owner. In 3,429 increments of a counter and 1,322 sleeps no update or row was lost,
+no holder met a conflict, and no reader was stale or busy.
+
+**A read and then a write behind a lock,** in 32 cases with `writers=many`. Each read got its rows. The busy error came at `COMMIT`, and nothing was saved.
+
+**Python's rollback ended another thread's transaction.** It went by whether the connection was idle before `BEGIN`. If a thread that shared the connection began first, the refused one rolled that back,
+and the first function saved only its later writes. Now a `BEGIN` that SQLite has refused is followed by no rollback. SQLAlchemy's function and Django's `atomic` already gave the lock back after a signal.
+
+**A handler that sleeps for over 4 s in each call may never get a busy lock.** Beside a steady writer, sleeps of up to 3.8 s got it at the first call, as in 0.1.0. Sleeps of 5 s missed it four times running. That is the price of the rule, and stays.
+
+**The reversed test** no longer showed that the heartbeat resumes once the handler has returned. It now has the waiter think for 4 s while a rival is kept out.

@@ -1,5 +1,6 @@
 //! The exclusive lock: once a statement has handed out a row, no other writer and no planned stop can lose it.
 
+use std::sync::Barrier;
 use std::thread;
 use std::time::Duration;
 
@@ -46,19 +47,24 @@ fn a_row_that_is_out_survives_an_application_that_thinks_for_long() {
 fn a_lock_that_is_granted_while_the_busy_handler_stays_away_lapses_and_is_asked_for_again() {
     let pagefold = shop();
     let (first, mut db, rival) = (pagefold.open("db"), pagefold.open("db"), pagefold.open("db"));
-    static RIVAL_IS_DONE: std::sync::Barrier = std::sync::Barrier::new(2);
+    static IS_AWAY: Barrier = Barrier::new(2);
+    static RIVAL_IS_DONE: Barrier = Barrier::new(2);
     db.busy_handler(Some(|calls| {
         assert_eq!(calls, 0, "the answer had come");
+        IS_AWAY.wait();
         // Until then it can't be told from one that Ruby has jumped out of.
         RIVAL_IS_DONE.wait();
         true
     }))
     .unwrap();
+    let later = pagefold.open("db");
+    // Once the handler has returned, the lock is kept like any other.
+    let think = move || assert!(is_busy(&book_bob(&later, LONG_SILENCE).unwrap_err()));
     let id = thread::scope(|scope| {
         let mut waiter = None;
         book(&first, || {
-            waiter = Some(scope.spawn(move || book(&db, || ())));
-            thread::sleep(Duration::from_secs(1));
+            waiter = Some(scope.spawn(move || book(&db, think)));
+            IS_AWAY.wait();
         });
         let booked = book_bob(&rival, 5 * LONG_SILENCE);
         RIVAL_IS_DONE.wait();
