@@ -32,3 +32,21 @@ A server never takes its count back for a date that is behind. We first meant to
 
 The tally lacks every outage of the whole cluster, for good. A drop lasts longer by their sum. A database's own count can be vouched for, but falls back towards the tally while it has no owner.
 [A purge says so](purges-that-know.md). A manifest that stored the tally beside its own count would end that, and was not built.
+
+## Tried independently
+
+Three random runs of two minutes on three machines stepped all dates or one by 2 hours or 40 days either way, killed one server or all, moved databases and ran `gc` under the wrong date. The clusters were founded on a right date,
+a fast one and a slow one. No version, hold or drop was lost. Nor was one in a recovery on three machines that were 40 days ahead, though the hold then ends 40 days later.
+
+**One loss was found by reading.** The date only capped a count. One that began 40 days ahead kept that lead after the dates were put right, and leapt when they went wrong again. That ended a hold of an hour. It also deleted
+the history on a server that had started in between, and so knew of no lead (`machines/count_begun_ahead_leaps_with_date`).
+
+| option | verdict |
+| --- | --- |
+| Lengthen a hold by the lead, as a drop is. | The server that starts in between does not know the lead. |
+| Keep the lead in the stored tally. | Every later commit would count as dated too early, for good. |
+| Give the lead up once the earlier date has stood longer than the later one did. | A guess, which leaves the loss for that long. |
+| **Give up a lead of over a minute at once.** | Chosen. A lone server does so only as it places a hold, since nothing else there forgets the lead. |
+
+So a date that is behind does take a count back, against what is said above. Any server whose date was right brings it forward again. If all were behind together, the tally lacks that much, as after an outage.
+That keeps drops and holds longer, and the other way deletes. A server remembers what it gave up, so its commits still count as dated too early.

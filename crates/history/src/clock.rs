@@ -164,6 +164,8 @@ struct Evidence {
     certain: Option<Count>,
     /// Whether that has been taken back for a hold.
     has_gone_back: bool,
+    /// The furthest that it was before a date took it back.
+    given_up: Option<Count>,
     /// What another clock has shown, even if this one's is not there yet.
     possible: Option<Count>,
     /// The middle one of three or more machines' clocks.
@@ -400,10 +402,10 @@ impl TrustedClock {
 
     /// The latest that it may be, even if the wall clock is behind.
     pub fn latest(&self) -> Timestamp {
-        let Evidence { certain, possible, .. } = *self.evidence.lock();
+        let Evidence { certain, given_up, possible, .. } = *self.evidence.lock();
         // Only machines that are known to be alive rule the wall clock out.
         let wall = self.majority().is_none().then(|| self.clock.wall());
-        let counted = certain.into_iter().chain(possible).map(|it| it.now(&*self.clock));
+        let counted = certain.into_iter().chain(given_up).chain(possible).map(|it| it.now(&*self.clock));
         // A small jump back shows in no other evidence. It may have put the clock right, so it counts only so far.
         let date = self.date();
         let unjumped = self.started.now(&*self.clock).min(after(date, MOST_DISAGREEMENT));
@@ -429,6 +431,18 @@ impl TrustedClock {
     /// Whether it has, so that what was stored of its count before is too far on.
     pub fn has_gone_back(&self) -> bool {
         self.evidence.lock().has_gone_back
+    }
+
+    /// Takes a count that is far ahead of the date back for good. It may have begun on a wrong date, and would leap with
+    /// the next one.
+    pub fn give_up_lead(&self) {
+        let (mut evidence, clock) = (self.evidence.lock(), &*self.clock);
+        let Some(count) = evidence.certain else { return };
+        let wall = clock.wall();
+        if wall >= EARLIEST_DATE && count.now(clock) > after(wall, MOST_DISAGREEMENT) {
+            evidence.given_up = evidence.given_up.into_iter().chain([count]).max_by_key(|it| it.now(clock));
+            evidence.certain = Some(Count::new(wall, clock));
+        }
     }
 
     /// Takes a time that an earlier trusted clock gave.

@@ -22,6 +22,7 @@ impl History {
             return Err(Error::Invalid(format!("{} has passed; a hold must end later", words::time(until))));
         }
         let holding = self.holding.lock().await;
+        self.archive.trusted_clock().give_up_lead();
         self.publish(|manifest| {
             self.disbelieve_the_future();
             manifest.extras.hold = manifest.extras.hold.max(Some(until));

@@ -106,8 +106,13 @@ impl Clocks {
     async fn keep_watching(&self) {
         let (trusted_clock, started) = (self.archive.trusted_clock(), Instant::now());
         let (mut measured, mut rests_until) = (None::<Instant>, started);
+        let may_have_peers = !self.members.home.records.is_exclusive();
         loop {
             trusted_clock.watch();
+            // A server that has started since knows nothing of the lead, so its commits would not be kept longer for it.
+            if may_have_peers {
+                trusted_clock.give_up_lead();
+            }
             sleep(TICK).await;
             if trusted_clock.is_suspected() && rests_until < Instant::now() {
                 for _ in (0..BEATS_IN_SUSPICION).take_while(|_| trusted_clock.is_suspected()) {
@@ -121,7 +126,6 @@ impl Clocks {
                 self.measure(LONGEST_BEAT).await;
                 measured = Some(Instant::now());
             }
-            let may_have_peers = !self.members.home.records.is_exclusive();
             if may_have_peers && started.elapsed() < STARTING && !trusted_clock.has_majority() {
                 self.look().await;
             }
