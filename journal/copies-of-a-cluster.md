@@ -109,3 +109,8 @@ A copy at a new path was kept out, also after `recover --dry-run`. `recover` let
 **A folder whose `--packs` named a place inside it was kept out on a new machine,** though its packs had come along. Such a server now needs no word. It still answers a copy that is given its packs.
 
 We guessed that a recovery would not reach another cell's group if only that had moved. A test of that passed without any change.
+
+## Tried independently
+
+Two servers that started together on new disks at the old addresses took each other for the earlier ones, in 7 starts of 8 (`server/new_disks_vouch_for_each_other`). A port that listened was the proof, and each read the list
+before the other had taken its address off it. Now a server does that before it answers any call, the probe waits for an answer, and the list is read again afterwards.

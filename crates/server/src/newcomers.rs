@@ -12,6 +12,7 @@ use futures::future::join_all;
 use pagefold_format::Timestamp;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::{ProtocolVersion, Refusal};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +23,7 @@ use crate::members::cache::{By, Cache, OwnCache};
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 const UPGRADE_POLL: Duration = Duration::from_millis(200);
 const TO_CONNECT: Duration = Duration::from_secs(1);
+const TO_TAKE_ADDRESS: Duration = Duration::from_secs(2);
 const MOST_PROBES: usize = 16;
 
 /// Whether this server is one.
@@ -77,29 +79,55 @@ impl<'a> Newcomer<'a> {
             Some(_) => return self.accept().await.map(|()| true),
             None => {}
         }
-        let known = By::Known.all(&first).await?;
-        // Or the next newcomer would take this server for the one that had its address.
-        for earlier in known.iter().filter(|it| it.address == own.address) {
-            let nowhere = Cache { place: earlier.place, address: String::new() };
-            By::Known.key(&first, Some(earlier)).swap(Some(earlier), Some(&nowhere)).await?;
-        }
-        let is_first = known.is_empty();
-        let others = known.into_iter().map(|it| it.address).filter(|it| *it != own.address);
-        if !is_first && !self.runs_any(others.collect()).await? {
-            return Ok(false);
+        let known = self.take_address().await?;
+        if !known.is_empty() {
+            let others = known.into_iter().map(|it| it.address).filter(|it| *it != own.address);
+            let running = self.running_at(others.collect()).await;
+            // A newcomer that has answered there had taken the address before.
+            if !By::Known.all(&first).await?.iter().any(|it| running.contains(&it.address)) {
+                return Ok(false);
+            }
         }
         self.accept().await.map(|()| true)
     }
 
-    /// Whether a server runs at one of these addresses. One that has crashed is still a member.
-    async fn runs_any(&self, addresses: BTreeSet<String>) -> Result<bool, Refusal> {
+    /// For a server that is about to answer, so that no newcomer takes it for the one that had its address.
+    pub async fn before_serving(&self) {
+        if self.disk().is_some() {
+            _ = timeout(TO_TAKE_ADDRESS, self.take_address()).await;
+        }
+    }
+
+    /// Takes this server's address from the other known disks, and returns all as they were.
+    async fn take_address(&self) -> Result<Vec<Cache>, Refusal> {
+        let first = self.groups.first();
+        let known = By::Known.all(&first).await?;
+        let had_it =
+            |it: &&Cache| self.own.is_some_and(|own| it.address == own.address && it.place != own.place);
+        for earlier in known.iter().filter(had_it) {
+            let nowhere = Cache { place: earlier.place, address: String::new() };
+            By::Known.key(&first, Some(earlier)).swap(Some(earlier), Some(&nowhere)).await?;
+        }
+        Ok(known)
+    }
+
+    /// Some of these addresses at which a server runs. One that has crashed is still a member.
+    async fn running_at(&self, addresses: BTreeSet<String>) -> BTreeSet<String> {
         let groups = self.groups.all();
         let pools = join_all(groups.iter().map(|group| members::all(group))).await;
         let mut others = Vec::from_iter(pools.into_iter().flatten().flatten().map(|it| it.address));
         others.retain(|it| addresses.contains(it));
         fastrand::shuffle(&mut others);
         others.truncate(MOST_PROBES);
-        let probes = others.into_iter().map(|it| timeout(TO_CONNECT, TcpStream::connect(it)));
-        Ok(join_all(probes).await.iter().any(|it| matches!(it, Ok(Ok(_)))))
+        let probe =
+            |it: String| async move { timeout(TO_CONNECT, hang_up_on(&it)).await.ok()?.ok().map(|_| it) };
+        join_all(others.into_iter().map(probe)).await.into_iter().flatten().collect()
     }
+}
+
+/// Ends once the server has seen the call. One that is still starting listens, but takes none.
+async fn hang_up_on(address: &str) -> std::io::Result<usize> {
+    let mut stream = TcpStream::connect(address).await?;
+    stream.shutdown().await?;
+    stream.read(&mut [0]).await
 }

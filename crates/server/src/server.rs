@@ -18,6 +18,7 @@ use crate::contact::host_name;
 use crate::examiner::Examiner;
 use crate::groups::{CommitStores, Groups, Host};
 use crate::marks::Marked;
+use crate::newcomers::Newcomer;
 use crate::node::Node;
 use crate::owner::TurnSettings;
 use crate::sole_use::SoleUse;
@@ -169,6 +170,7 @@ impl Server {
             // Before it has any database that another cluster could recover.
             _ = timeout(FIRST_CONTACT, node.store_contact()).await;
         }
+        Newcomer::new(&node.groups, &node.heartbeat.cache).before_serving().await;
         tasks.spawn(node.clone().keep_house());
         let noted = node.clone();
         tasks.spawn(async move { noted.run.keep_noted(&place).await });
