@@ -106,7 +106,10 @@ async fn carry_out(archive: &Archive, groups: &Groups, step: Retirement, turn: &
             Err(cancelled(cell))
         }
         Retirement::Copy { cell, into } => {
-            copy(store, [cell, into].map(Into::into), store_of(cell)?, store_of(into)?, turn).await?;
+            // The second pass has nothing to do, unless the first has listed a bare mount point for a cell.
+            for _ in 0..2 {
+                copy(store, [cell, into].map(Into::into), store_of(cell)?, store_of(into)?, turn).await?;
+            }
             // Once the two are one cell, nobody would look for checkpoints without them.
             Folder::complete_signposts(store, &[cell.into(), into.into()]).await.map_err(crate::refusal::of)
         }
