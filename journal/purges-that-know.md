@@ -44,3 +44,16 @@ A count that has moved ends the command, where other requests would ask again: t
 
 Under a load of over 100, `operator/remount_in_retirement_loses_packs` once had a retirement succeed with a pack missing. Our reading is that a put went to the bare mount point, and the look at the mark came after the mount was back.
 It did not show again. A retirement now also lists its successor at the end, and fails if a copy is not there.
+
+## Tried independently
+
+**The listing at a retirement's end closed half of its race.** Between a put and the look at the mark, a copy reads its original again, which the old script slows by 2 s. A mount that came late fitted into that.
+But the old cell can be listed as a bare mount point too, and then nothing was copied and nothing was missed. A retirement now copies in two passes.
+`operator/brief_unmount_in_retirement_loses_packs` stages both moments with no timing. An ordinary put still has only the marks before and after it.
+
+**The exception for keys that go within 25 hours gave a wrong answer.** The purge succeeded, named no key, and printed a time after the deletion, which is the manual's test of an erasure (`tenants/purge_hides_keys_that_go_tomorrow`).
+Nothing says when such a row was deleted, so no earlier time can be printed. To fail always would fail every daily job that has steady deletions. So a purge fails, and such a job gives `--daily`.
+
+Eleven purges on a small S3 followed a kill, a stop, a pause or a move in the middle of slow puts. One failed for its late put, and the other ten left nothing. Folds and purges went on after etcd had been
+down for 20 s, twice, and after it had been full for as long. A note goes to the database's own group, which a fold needs for its manifest anyway.
+Retention, purges and drops worked with either release's command before, during and after an upgrade from aebd363.

@@ -31,17 +31,20 @@ pub struct Args {
     /// Leave the follower's copy alone, since you purge that yourself
     #[arg(long, requires = "purge")]
     this_region_only: bool,
+    /// You purge every day, so succeed if all that is left is integer keys that tomorrow's purge erases
+    #[arg(long, requires = "purge")]
+    daily: bool,
 }
 
 pub fn run(
-    Args { name, purge: is_purge, forget_stopped_servers, this_region_only }: Args,
+    Args { name, purge: is_purge, forget_stopped_servers, this_region_only, daily }: Args,
 ) -> anyhow::Result<()> {
     let (admin, collecting) = (admin()?, output::spinner("collecting"));
     if forget_stopped_servers {
         admin.forget_stopped_servers(name.as_str())?;
     }
     let notes = if is_purge {
-        purge(&admin, &name, this_region_only)?
+        purge(&admin, &name, this_region_only, daily)?
     } else {
         admin.collect(name.as_str()).map(|()| Vec::new())?
     };
@@ -62,12 +65,12 @@ struct Outcome {
 }
 
 /// Returns what is left, in words. It does all that it can before it fails for what has to wait.
-fn purge(admin: &Admin, name: &Name, this_region_only: bool) -> anyhow::Result<Vec<String>> {
+fn purge(admin: &Admin, name: &Name, this_region_only: bool, daily: bool) -> anyhow::Result<Vec<String>> {
     let zeroes = admin.storage(name.as_str())?.is_some_and(|it| it.zeroes);
     // First, since it also checks the token, and may make the room for a commit.
     let mut outcome = purge_region(admin, name)?;
     if zeroes {
-        remove_keys(admin, name, &mut outcome)
+        remove_keys(admin, name, daily, &mut outcome)
             .context("the packs are purged, but the keys of some deleted rows may be left")?;
     }
     let Outcome { mut notes, mut delays, follower } = outcome;
@@ -90,10 +93,13 @@ fn purge(admin: &Admin, name: &Name, this_region_only: bool) -> anyhow::Result<V
 }
 
 /// Takes the integer keys of deleted rows out of the newest version, and sees whether older ones still have any.
-fn remove_keys(admin: &Admin, name: &Name, outcome: &mut Outcome) -> anyhow::Result<()> {
+fn remove_keys(admin: &Admin, name: &Name, daily: bool, outcome: &mut Outcome) -> anyhow::Result<()> {
     let (cleared, info) = (dividers::clear(name)?, admin.info(name.as_str())?);
     if info.retention > WINDOW_TO_WAIT_FOR {
-        outcome.delays.extend(kept_keys::find(admin, &info)?);
+        match kept_keys::find(admin, &info)? {
+            Some(kept) if daily && kept.go_tomorrow => outcome.notes.push(format!("But {}.", kept.words)),
+            kept => outcome.delays.extend(kept.map(|it| it.words)),
+        }
         outcome.notes.extend(cleared.map(|time| {
             format!(
                 "Some deleted rows' integer keys were still in its tables until {}. A purge erases them once that is older than the window.",
