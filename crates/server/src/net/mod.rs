@@ -315,6 +315,7 @@ impl Inbox<'_> {
     }
 
     async fn serve_requests(&mut self, node: &Arc<Node>) -> io::Result<()> {
+        let mut sampling = None::<tokio::task::JoinHandle<()>>;
         loop {
             for count in 1.. {
                 if !self.take_turn().await? {
@@ -331,14 +332,17 @@ impl Inbox<'_> {
                 }
             }
             self.receive().await?;
-            if node.groups.conditions().audibility.begin_sample() {
+            sampling.take_if(|task| task.is_finished());
+            if sampling.is_none()
+                && let Some(turn) = node.groups.conditions().audibility.begin_sample()
+            {
                 let (node, sample) = (Arc::downgrade(node), acknowledgements::sample(self.outbox));
-                tokio::spawn(async move {
+                sampling = Some(tokio::spawn(async move {
                     let sample = sample.await;
                     if let Some(node) = node.upgrade() {
-                        node.groups.conditions().audibility.end_sample(sample, Instant::now());
+                        node.groups.conditions().audibility.end_sample(turn, sample, Instant::now());
                     }
-                });
+                }));
             }
         }
     }

@@ -13,14 +13,29 @@ use tokio::time::Instant;
 
 /// One or two connections may have trouble of their own.
 const ENOUGH_UNHEARD: usize = 3;
+/// So may any number behind one link. The clients that do hear get this long to show it.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(1);
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
-/// What has become of the answers that were sampled, one at a time.
+/// What has become of the answers that were sampled. That is one at a time, but once one is lost it is one on every
+/// connection, so that those who don't hear can't crowd out one who does.
 #[derive(Default)]
 pub struct Audibility {
     is_sampling: AtomicBool,
-    /// The connections whose answers have been lost since any was heard, and when.
-    unheard: Mutex<Vec<(SocketAddr, Instant)>>,
+    has_doubt: AtomicBool,
+    doubt: Mutex<Option<Doubt>>,
+}
+
+/// The answers that have been lost since any was heard.
+struct Doubt {
+    since: Instant,
+    /// The last few of their connections, and when.
+    unheard: Vec<(SocketAddr, Instant)>,
+}
+
+/// Leave to take one sample.
+pub struct Turn {
+    is_routine: bool,
 }
 
 /// What a look at one connection has found.
@@ -31,46 +46,84 @@ pub enum Sample {
     Unknown,
 }
 
+impl Doubt {
+    fn count(&self, now: Instant) -> usize {
+        self.unheard.iter().filter(|(_, at)| now - *at < REMEMBERED_FOR).count()
+    }
+}
+
 impl Audibility {
-    /// Says whether the caller is to take a sample, and then to call [`Self::end_sample`].
-    pub fn begin_sample(&self) -> bool {
-        !self.is_sampling.load(Relaxed) && !self.is_sampling.swap(true, Relaxed)
+    /// Says whether a connection that is not being sampled is to be. It must then call [`Self::end_sample`].
+    pub fn begin_sample(&self) -> Option<Turn> {
+        let is_routine = !self.is_sampling.load(Relaxed) && !self.is_sampling.swap(true, Relaxed);
+        (is_routine || self.has_doubt.load(Relaxed)).then_some(Turn { is_routine })
     }
 
-    pub fn end_sample(&self, sample: Sample, now: Instant) {
-        let mut unheard = self.unheard.lock();
+    pub fn end_sample(&self, turn: Turn, sample: Sample, now: Instant) {
+        let mut doubt = self.doubt.lock();
+        doubt.take_if(|it| it.count(now) == 0);
         match sample {
-            Sample::Heard => unheard.clear(),
+            Sample::Heard => *doubt = None,
             Sample::Unheard(client) => {
-                unheard.retain(|(other, at)| *other != client && now - *at < REMEMBERED_FOR);
-                unheard.push((client, now));
+                let Doubt { unheard, .. } = doubt.get_or_insert(Doubt { since: now, unheard: Vec::new() });
+                unheard.retain(|(other, _)| *other != client);
+                unheard.insert(0, (client, now));
+                unheard.truncate(ENOUGH_UNHEARD);
             }
             Sample::Unknown => {}
         }
-        self.is_sampling.store(false, Relaxed);
+        self.has_doubt.store(doubt.is_some(), Relaxed);
+        if turn.is_routine {
+            self.is_sampling.store(false, Relaxed);
+        }
     }
 
     /// Whether requests should no longer count as a sign that clients are being served.
     pub fn is_mute(&self, now: Instant) -> bool {
-        self.unheard.lock().iter().filter(|(_, at)| now - *at < REMEMBERED_FOR).count() >= ENOUGH_UNHEARD
+        let is_sure = |it: &Doubt| it.count(now) >= ENOUGH_UNHEARD && now - it.since >= BENEFIT_OF_DOUBT;
+        self.doubt.lock().as_ref().is_some_and(is_sure)
     }
 }
 
 #[cfg(test)]
-#[test]
-fn a_server_is_mute_only_while_several_connections_and_no_others_have_lost_their_answers() {
-    let is_mute = |ports: &[u16], after| {
-        let (audibility, now) = (Audibility::default(), Instant::now());
+mod tests {
+    use super::*;
+
+    /// Port 0 stands for a client that hears.
+    fn sample(audibility: &Audibility, ports: &[u16], now: Instant) {
         for port in ports {
-            assert!(audibility.begin_sample() && !audibility.begin_sample());
             let sample =
                 if *port == 0 { Sample::Heard } else { Sample::Unheard(([127, 0, 0, 1], *port).into()) };
-            audibility.end_sample(sample, now);
+            audibility.end_sample(audibility.begin_sample().unwrap(), sample, now);
         }
-        audibility.is_mute(now + after)
-    };
-    assert!(is_mute(&[0, 1, 2, 3], Duration::ZERO));
-    assert!(!is_mute(&[1, 2, 3], REMEMBERED_FOR));
-    assert!(!is_mute(&[1, 2, 1, 2], Duration::ZERO));
-    assert!(!is_mute(&[1, 2, 0, 3], Duration::ZERO));
+    }
+
+    #[test]
+    fn a_server_is_mute_only_while_several_connections_and_no_others_have_lost_their_answers() {
+        let is_mute = |ports: &[u16], after| {
+            let (audibility, now) = (Audibility::default(), Instant::now());
+            sample(&audibility, ports, now);
+            audibility.is_mute(now + after)
+        };
+        assert!(is_mute(&[0, 1, 2, 3], BENEFIT_OF_DOUBT));
+        assert!(!is_mute(&[1, 2, 3], REMEMBERED_FOR));
+        assert!(!is_mute(&[1, 2, 1, 2], BENEFIT_OF_DOUBT));
+        assert!(!is_mute(&[1, 2, 0, 3], BENEFIT_OF_DOUBT));
+    }
+
+    #[test]
+    fn a_crowd_that_does_not_hear_leaves_time_and_a_sample_for_a_client_that_does() {
+        let (audibility, began) = (Audibility::default(), Instant::now());
+        sample(&audibility, &[1], began);
+        let now = began + REMEMBERED_FOR;
+        sample(&audibility, &[2, 3, 4, 5], now);
+        assert!(!audibility.is_mute(now + BENEFIT_OF_DOUBT / 2));
+
+        let of_the_crowd = audibility.begin_sample().unwrap();
+        sample(&audibility, &[0], now + BENEFIT_OF_DOUBT / 2);
+        assert!(!audibility.is_mute(now + BENEFIT_OF_DOUBT));
+        assert!(audibility.begin_sample().is_none(), "without doubt there is one sample at a time");
+        audibility.end_sample(of_the_crowd, Sample::Unknown, now + BENEFIT_OF_DOUBT);
+        assert!(audibility.begin_sample().is_some());
+    }
 }
