@@ -45,3 +45,9 @@ No answer does, but three orders do.
 `Input` and the submissions own their data, so they can go through a queue. A `Question` can't wait in one without making its sender wait too: `TakeIfFree` is asked in the middle of reading pages.
 The thread can keep the lock, and release it between batches of requests, so that questions go on as they do now. A notice that goes through a queue must share it with the submissions, or keep `after_request_of`.
 The serial part still reads the clock while it judges, to end its slice of time, and refuses some requests directly on their `Reply`.
+
+## Tried independently
+
+The change was read against the code before it, for the order of a notice and its caller's request, for the moment at which each part of the status is published, and for wake-ups.
+No difference that a client could see was found. The 181 tests of the server and the sequencer passed, with the simulation. So did an outside check of the promises under 40 faults,
+with 4,311 commits and 353 holds of the lock.

@@ -30,3 +30,8 @@ No alternative was built, and nothing was timed. A read clones as many `Arc`s as
 - `Locked` and `PredicateLocked` are completed by the owner. The first names the lock and checks its holder between reads of pages.
 - `Compare` needs the owner's history. A server with no owner refuses it, so only a client that has seen nothing gets through.
 - Nothing but a test fills `UnownedTable`, and a session does not cache what it finds there.
+
+## Tried independently
+
+The change was read against the code before it, for the bar on snapshots while a commit is unsettled, the lease's check and the comparison of histories. Nothing was found.
+The runs in [one-way-in.md](one-way-in.md#tried-independently) included it.

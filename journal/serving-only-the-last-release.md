@@ -51,3 +51,9 @@ so that they are still ahead when the test runs.
 Scripts in which the old build stood for "an older program" now run 0.1.0.
 
 The history's option `may_reshape` stays, though every server now sets it. Tests write layers of the old kinds with it.
+
+## Tried independently
+
+Each deleted gate of the two main commits was read for what it gave a program of version 6. No second slip was found. Servers of 23cab19, 5645dc8 and aebd363 wrote a database and its fork, on an embedded store and on etcd, and
+were killed. This release read the same rows from all six stores, at the head and at three earlier versions, and took writes from its own extension and from aebd363's. It added to the backups of all three.
+The two older releases' extensions and their `list`, `gc`, `backup`, `recover` and `drop` were refused with the upgrade step, and changed nothing. Their servers could no longer serve from those stores.

@@ -45,7 +45,7 @@ Any request that arrived counted as use of the lease. With the owner's answers d
 database down for 18 s, against 1 s with none.
 
 The server now follows one request at a time, some seven a second, and asks the kernel whether the answer was acknowledged. After three connections in a row
-whose answers were not, its lease counts as unused until any answer is. That moves nothing by itself: a client must still complain, and it moves only that client's database.
+whose answers were not (and, [since a later find](#tried-independently), a second), its lease counts as unused until any answer is. That moves nothing by itself: a client must still complain, and it moves only that client's database.
 The same fault then cost 0.9 s. In the test, the writer waited while 299 of 300 quiet clients spoke on aebd363, and 16 with the change.
 
 - **A client's word that it has heard** would need a new field in every request, and would do nothing for older extensions. Not tried.
@@ -53,3 +53,29 @@ The same fault then cost 0.9 s. In the test, the writer waited while 299 of 300 
 - **Ignoring requests altogether while mute** was the first idea. The lease would then lapse as idle, so only the mark on its counter changes.
 - A proxy that acknowledges bytes and then loses them is not noticed.
 - The first form of the test passed on aebd363 too: its clients had spoken with no gaps before the fault, so a silence of 100 ms was already unusual.
+
+## Tried independently
+
+**A crowd behind a bad link moved a working database in circles.** One healthy writer shared a database with 48 readers whose link to all three servers either
+lost half of the answers, or lost all for 1.5 s in every 2.2 s. The next sample goes to whoever speaks first, so three in a row often missed the writer. The owner then
+counted as mute, a reader complained, and the same happened at the next owner. The writer saw no error.
+
+| moves in 30 s | aebd363 | three samples in a row | now |
+| --- | --- | --- | --- |
+| half lost, beside 20 commits a second | 0 | 3 | 0 |
+| flapping, beside 20 | 0 | 2 | 0 |
+| half lost, beside 5 | 0 | 5 | 0 |
+| flapping, beside 5 | 0 | 9 | 0 |
+
+Each figure is one run. Two rules now hold. Once an answer is lost, every connection that sends a request is sampled, until one is heard. And the owner is mute only after a second in which none was.
+The first alone would let a crowd that speaks at once beat a healthy client's next request. The second alone would leave seven samples to chance. Neither was measured alone.
+
+It costs a mute owner's clients about 0.7 s: the writer of `mute_owner_keeps_database` waited while 26, 27 and 32 quiet clients spoke, against 17.
+A healthy client still counts for nothing if it speaks less than once a second, or if the server sends it nothing within about 130 ms of any request.
+
+The rest held.
+
+- Four readers that were frozen ten times during large scans moved nothing. A sampling task is dropped only with its runtime, and what it has left is forgotten in 5 s.
+- With 60 ms added to each flush of all three members, of the leader and one follower, or of one follower, the lead stayed. With the leader alone it moved once, in each of two trials, and no commit failed.
+- The tests of `tests/tests/racks`, and 17 of `rejoin` that erase or replace a member, pass. Only the former meet the wait of 13 s, since the latter run on loopback.
+- Read, and not tried: the rules for a slow disk and for stolen time don't know of each other. If one member has each fault, the lead may pass between them once a minute.
