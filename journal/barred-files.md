@@ -42,3 +42,24 @@ A folder without both kinds of link is refused before anything is sent, where it
 
 A kill before the rename can leave the second name or the link behind, if a SQLite without the extension then undoes the file. They are harmless.
 In a folder such as `/tmp`, Linux lets no other user follow the link. That user's SQLite then sees no journal and reads the file as it is, but can't write it.
+
+## Tried independently
+
+| what | result |
+| --- | --- |
+| 120 seeded kills, in three journal modes, half with `locking_mode=EXCLUSIVE` on the local files. Six processes then raced: `settle`, and shells with and without the extension. | None of the 110 that kept their super-journal went wrong. |
+| The other 10 were barred, and then lost the writer's working directory, as a container does. | **3 were saved by half,** and `settle` said "kept". After the fix below, none of 400 kills was, of which 57 lost that folder. |
+| 36 power cuts of ext4, and 39 after the fix: one before each link, rename, deletion and sync of a commit, with the super-journal on another drive. Half had a second cut after `settle`. | None went wrong. |
+
+A missing super-journal was taken for a commit's deletion, which is a guess. It may have gone with a container, or lie in one that `settle` can't see into.
+
+| option | result |
+| --- | --- |
+| Refuse if its folder is missing too. | A new container has the same folder, empty. |
+| Leave a mark of success before the deletion. | It costs as much as the next, and a lost super-journal would still need an operator. |
+| **Keep a copy of the vouchers beside each barred journal, and ask the cluster.** | Chosen, and the only one built. It costs one more sync for each local file. |
+
+To undo such a file, its journal's last eight bytes are cleared, so that it names no super-journal. Making the super-journal again would not help a SQLite in another container.
+The writer also locks the journals, since `settle` may not see the super-journal of a commit that is under way.
+
+A journal that is not barred is still SQLite's business. If it loses its super-journal the file is kept, as beside a local main database. `settle` now leaves such a file alone.

@@ -29,6 +29,11 @@ pub fn second_name(journal: &Path) -> Option<PathBuf> {
         .then(|| journal.with_file_name(OsStr::from_bytes(target)))
 }
 
+/// The file that has the vouchers of the journal with this second name, for whoever does not find the super-journal.
+pub fn vouchers_of(second: &Path) -> PathBuf {
+    second.with_extension("vouchers")
+}
+
 /// The super-journal that the journal in this file names. `None` if it names none, or is missing or a link.
 pub fn super_journal_of(journal: &Path) -> io::Result<Option<PathBuf>> {
     let file = match open(journal, OFlags::NOFOLLOW | OFlags::NONBLOCK) {
@@ -53,6 +58,12 @@ pub fn super_journal_of(journal: &Path) -> io::Result<Option<PathBuf>> {
     Ok(Some(OsStr::from_bytes(&name).into()))
 }
 
+/// Has an open journal name no super-journal, so that SQLite undoes its file whether or not that exists.
+pub fn detach(journal: &File) -> io::Result<()> {
+    journal.write_all_at(&[0; MAGIC.len()], journal.metadata()?.len().saturating_sub(MAGIC.len() as u64))?;
+    journal.sync_data()
+}
+
 /// Bars a journal, if it belongs to the transaction of this super-journal and is not barred yet. That outlasts a power cut.
 pub fn bar(journal: &Path, super_journal: &Path) -> io::Result<()> {
     let bar = || {
@@ -62,6 +73,8 @@ pub fn bar(journal: &Path, super_journal: &Path) -> io::Result<()> {
         let (second, link) = names(journal, super_journal);
         rustix::fs::link(journal, &second)?;
         rustix::fs::symlink(second.file_name().unwrap_or_default(), &link)?;
+        let flags = OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        rustix::fs::open(vouchers_of(&second), flags, Mode::from_raw_mode(0o666))?;
         // SQLite would take a link that leads nowhere for no journal, and keep the file as it is.
         sync_folder_of(journal)?;
         rustix::fs::rename(&link, journal)?;
@@ -84,7 +97,7 @@ pub fn unbar(journal: &Path, super_journal: &Path) -> io::Result<()> {
         Some(_) => Ok(()),
         None => {
             let (second, link) = names(journal, super_journal);
-            for litter in [link, second] {
+            for litter in [link, vouchers_of(&second), second] {
                 _ = rustix::fs::unlink(litter);
             }
             Ok(())
@@ -104,7 +117,7 @@ pub fn put_back(second: &Path, journal: &Path) -> io::Result<()> {
                 "its journal {second} is missing; put that back, or remove {journal} to keep the file as it is"
             )))
         }
-        renamed => renamed,
+        renamed => renamed.map(|()| _ = rustix::fs::unlink(vouchers_of(second))),
     }
 }
 

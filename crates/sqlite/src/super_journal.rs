@@ -6,6 +6,7 @@
 //! The process may die between the two, or never learn the outcome. So each attempt's voucher is first added to the
 //! super-journal. SQLite undoes a file only after it has asked whether that exists, and the cluster gives the answer.
 //! A SQLite without the extension can't ask, so the local files are [barred](crate::barring) until the outcome is known.
+//! Each has a copy of the vouchers beside it, since the super-journal may go with a container's working directory.
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, OsStr, c_int};
@@ -73,9 +74,11 @@ pub fn take_waiting(name: &CStr, sync_folder: c_int) -> Option<*mut ffi::File> {
 /// Runs that commit, and deletes the super-journal if it succeeds. The local files stay barred only if its outcome is unknown.
 pub fn conclude(name: &CStr, commit: impl FnOnce() -> c_int, delete: impl FnOnce() -> c_int) -> c_int {
     let name = path(name);
-    // The lock keeps `pagefold settle` from a commit that is under way.
-    let held = barring::open(name, OFlags::RDWR).and_then(|file| file.lock().map(|()| file));
     let entries = read(name).unwrap_or_default();
+    // The locks keep `pagefold settle` from a commit that is under way, also where it sees only a local file's folder.
+    let held = Vec::from_iter(journals(&entries).chain([name]).filter_map(|it| {
+        barring::open(it, OFlags::RDWR | OFlags::NOFOLLOW).ok().filter(|file| file.lock().is_ok())
+    }));
     let (code, is_known) = match commit() {
         ffi::OK => {
             let code = delete();
@@ -87,8 +90,8 @@ pub fn conclude(name: &CStr, commit: impl FnOnce() -> c_int, delete: impl FnOnce
         // SQLite goes on by its descriptors, and the next use of a file tries again.
         journals(&entries).for_each(|journal| _ = barring::unbar(journal, name));
     }
-    // A child of a fork may have the descriptor too.
-    _ = held.and_then(|file| file.unlock());
+    // A child of a fork may have the descriptors too.
+    held.iter().for_each(|file| _ = file.unlock());
     code
 }
 
@@ -96,11 +99,16 @@ pub fn conclude(name: &CStr, commit: impl FnOnce() -> c_int, delete: impl FnOnce
 pub fn voucher_keeper(name: &CStr) -> VoucherKeeper {
     let name = path(name).to_owned();
     Box::new(move |voucher| {
-        journals(&read(&name)?)
+        let entries = read(&name)?;
+        journals(&entries)
             .try_for_each(|journal| barring::bar(journal, &name))
             // Most programs show only "disk I/O error", and each retry would fail too.
             .inspect_err(|why| _ = writeln!(io::stderr(), "pagefold: nothing was saved, since {why}"))?;
-        append(&name, &voucher.to_string())?.sync_data()
+        let copies = journals(&entries).filter_map(barring::second_name).map(|it| barring::vouchers_of(&it));
+        [name.clone()]
+            .into_iter()
+            .chain(copies)
+            .try_for_each(|it| append(&it, &voucher.to_string())?.sync_data())
     })
 }
 
@@ -172,28 +180,66 @@ fn settle_journal(journal: &Path, word: Option<Settled>) -> io::Result<Option<Se
     let second = barring::second_name(journal);
     let name = barring::super_journal_of(second.as_deref().unwrap_or(journal))?;
     let name = name.filter(|it| is_name(it.as_os_str().as_bytes()));
-    let settled = name.map(|name| settle_transaction(&name, word)).transpose()?;
-    second.map(|second| barring::put_back(&second, journal)).transpose()?;
+    let settled = name.as_ref().map(|name| settle_transaction(name, word)).transpose()?.flatten();
+    let Some(second) = second else { return Ok(settled) };
+    match name.filter(|_| settled.is_none()).map(|name| settle_alone(journal, &second, &name, word)) {
+        // Another process has been faster.
+        Some(Err(error)) if error.kind() == ErrorKind::NotFound && !is_in_doubt(journal) => Ok(None),
+        Some(settled) => settled.map(Some),
+        None => barring::put_back(&second, journal).map(|()| settled),
+    }
+}
+
+/// Settles a barred file whose super-journal is missing. A commit may have deleted that, or it may be lost or out of sight.
+fn settle_alone(journal: &Path, second: &Path, name: &Path, word: Option<Settled>) -> io::Result<Settled> {
+    let vouchers = barring::vouchers_of(second);
+    // One process at a time, since a late one would write to a journal that is in use again.
+    let turn = barring::open(&vouchers, OFlags::RDONLY).inspect(|file| _ = file.lock());
+    let _lock = open_unless_committing(second)?;
+    let settled = match (read(&vouchers), word) {
+        (Ok(entries), _) => decide(name, last_voucher(&entries).as_ref(), word)?,
+        (Err(_), Some(word)) => word,
+        (Err(error), None) => {
+            let (name, vouchers) = (name.display(), vouchers.display());
+            let why =
+                format!("neither {name} nor {vouchers} can be read ({error}), so it takes --keep or --undo");
+            return Err(io::Error::new(error.kind(), why));
+        }
+    };
+    if settled == Settled::Undone {
+        barring::detach(&barring::open(second, OFlags::WRONLY | OFlags::NOFOLLOW)?)?;
+    }
+    barring::put_back(second, journal)?;
+    drop(turn);
     Ok(settled)
 }
 
-/// Makes the super-journal say what the cluster has done, and only then unbars its files. SQLite does the rest.
-fn settle_transaction(name: &Path, word: Option<Settled>) -> io::Result<Settled> {
-    let locked = barring::open(name, OFlags::RDONLY).and_then(|file| match file.try_lock_shared() {
+/// Opens a journal or a super-journal with a shared lock.
+fn open_unless_committing(name: &Path) -> io::Result<File> {
+    let file = barring::open(name, OFlags::RDONLY)?;
+    match file.try_lock_shared() {
         Err(TryLockError::WouldBlock) => Err(io::Error::other("a process is still making that commit")),
-        _ => Ok((file, read(name)?)),
-    });
-    let (_lock, entries) = match locked {
+        _ => Ok(file),
+    }
+}
+
+/// A commit without a voucher has not been sent.
+fn decide(name: &Path, voucher: Option<&Voucher>, word: Option<Settled>) -> io::Result<Settled> {
+    let Some(voucher) = voucher else { return Ok(Settled::Undone) };
+    ask(name, voucher).or_else(|error| word.ok_or(io::Error::other(error)))
+}
+
+/// Makes the super-journal say what the cluster has done, and only then unbars its files. SQLite does the rest.
+/// `None` if it is missing.
+fn settle_transaction(name: &Path, word: Option<Settled>) -> io::Result<Option<Settled>> {
+    let (_lock, entries) = match open_unless_committing(name).and_then(|file| Ok((file, read(name)?))) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidFilename) => {
-            return Ok(Settled::Kept);
+            return Ok(None);
         }
         locked => locked?,
     };
     let voucher = last_voucher(&entries);
-    let settled = match &voucher {
-        Some(voucher) => ask(name, voucher).or_else(|error| word.ok_or(io::Error::other(error)))?,
-        None => Settled::Undone,
-    };
+    let settled = decide(name, voucher.as_ref(), word)?;
     let recorded = match settled {
         Settled::Kept => rustix::fs::unlink(name).map_err(io::Error::from),
         Settled::Undone if voucher.is_some() => append(name, NOT_SAVED).and_then(|it| it.sync_data()),
@@ -209,7 +255,7 @@ fn settle_transaction(name: &Path, word: Option<Settled>) -> io::Result<Settled>
     }
     // The caller sees to its own file, and each of the others is tried again at its next use.
     journals(&entries).for_each(|journal| _ = barring::unbar(journal, name));
-    Ok(settled)
+    Ok(Some(settled))
 }
 
 fn ask(name: &Path, voucher: &Voucher) -> Result<Settled, NoAnswer> {

@@ -242,6 +242,20 @@ fn the_operators_word_settles_every_file_of_a_transaction_whose_cluster_is_gone(
 }
 
 #[test]
+fn the_files_follow_the_cluster_though_the_super_journal_is_lost() {
+    let pagefold = Pagefold::serve();
+    for is_saved in [false, true] {
+        let site = Site::new(&pagefold, &format!("saved-{is_saved}"));
+        site.crash(is_saved);
+        let super_journal = site.contents().into_keys().find(|it| it.contains("-mj")).unwrap();
+        fs::remove_file(super_journal).unwrap();
+        assert!(output(&mut site.settle(&["one.db"])).contains(if is_saved { "kept" } else { "undone" }));
+        assert_eq!([site.bare(FILES[0]), Some(site.with_extension(FILES[1]))], [Some(site.rows()); 2]);
+        assert!(site.contents().keys().all(|it| !it.contains("-journal")));
+    }
+}
+
+#[test]
 fn no_word_settles_a_commit_that_is_under_way() {
     let pagefold = Pagefold::serve();
     let site = Site::new(&pagefold, "shop");
@@ -257,8 +271,14 @@ fn no_word_settles_a_commit_that_is_under_way() {
         thread::sleep(Duration::from_millis(10));
     }
     let said = complaint(&mut site.settle(&["one.db", "--undo"]));
+    // Nor where the writer's working directory is out of sight.
+    let super_journal = site.contents().into_keys().find(|it| it.contains("-mj")).unwrap();
+    fs::rename(&super_journal, pagefold.path("hidden")).unwrap();
+    let said_elsewhere = site.settle(&["one.db", "--undo"]).output().unwrap().stderr;
+    fs::rename(pagefold.path("hidden"), super_journal).unwrap();
     output(Command::new("kill").args(["-CONT", fs::read_to_string(children).unwrap().trim()]));
     assert!(writer.wait().unwrap().success());
     assert!(said.contains("still making that commit"), "{said}");
+    assert_eq!(said.trim(), String::from_utf8_lossy(&said_elsewhere).trim());
     assert_eq!((site.rows(), FILES.map(|file| site.bare(file))), (2, [Some(2); 2]));
 }
