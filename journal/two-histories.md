@@ -33,3 +33,21 @@ It needs `--accept-two-histories`, or an answer at a terminal, unless every othe
 
 We wanted the same for `--from`, whose cluster may be live too. That was not done. A backup does not say whether its cluster is running, so every recovery from one would need the option. The recorded checks of the promises,
 which we don't edit, recover a backup into a fresh server with `--yes` or with no option, as a drill does. Such a recovery takes nothing from the old cluster. It gives two histories only if applications are then sent to both, and the manual says so.
+
+## Tried independently
+
+| what | result |
+| --- | --- |
+| Two `follow`s. One is cut off, and the other is killed 1, 4, 6, 8 or 12 s later, or is paused, or goes on. And one `follow` that loses only the source's answers. | In all 8 the promotion was refused or the source had stopped. |
+| The token that `follow` shows the source is revoked. | **Two histories, with no word.** The source took the token's end for the end of `follow` and went on, while `follow` took the refusals for silence. Now a `follow` whose token is refused attests nothing until it is heard again (`regions/refused_follow_attests_that_source_has_stopped`). |
+| A tunnel between `follow` and the source is killed. | **Two histories, with no word. This is not cured.** |
+
+The tunnel closes both ends. To the source that is a killed `follow`, and to `follow` it is a killed source. One of the two would have to assume the worse:
+
+| option | why not |
+| --- | --- |
+| `follow` attests only after silence, and not after a closed connection. | A source whose processes were killed could no longer be promoted without the second option. The recorded checks of the promises do just that. |
+| The source goes on only if `follow` has said goodbye. | Each killed `follow` would stop the first region's writes after 10 s, which 0.1.0 promises that it does not. |
+| The source asks the follower itself. | The clusters never talk to each other, and have no token for it. |
+
+So the attestation assumes that nothing between the two closes their connections, and the manual says so.

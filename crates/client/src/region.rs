@@ -17,9 +17,9 @@ impl Admin {
         of_region(response.map_err(Error::Unavailable)??)
     }
 
-    /// Shows a server that `pagefold follow` is running, and says whether it has heard.
+    /// Shows a server that `pagefold follow` is running, and says whether it has heard. It fails if that refuses the token.
     pub fn keep_in_touch(&self, touch: &mut Touch) -> Result<bool, Error> {
-        Ok(touch.give(&self.client.process()?.network))
+        touch.give(&self.client.process()?.network)
     }
 
     /// Asks the owner of a database, if that still has this name. Without an id, it asks whichever has.

@@ -8,12 +8,12 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use pagefold_protocol::admin::Cluster;
-use pagefold_protocol::{Request, region};
+use pagefold_protocol::{Refusal, Request, region};
 
 use super::Network;
 use super::link::Link;
 use super::pool::Pool;
-use crate::lock;
+use crate::{Error, lock};
 
 /// How long it waits for a link, and then for an answer.
 const TO_ANSWER: Duration = Duration::from_secs(2);
@@ -34,11 +34,11 @@ impl Touch {
         Self { server, pool: Mutex::default(), used: Vec::new() }
     }
 
-    /// Gives one sign, and says whether the server has taken it.
-    pub(crate) fn give(&mut self, network: &Network) -> bool {
+    /// Gives one sign, and says whether the server has taken it. It fails if the server refuses the token.
+    pub(crate) fn give(&mut self, network: &Network) -> Result<bool, Error> {
         let request = <Request>::Cluster(Cluster::Region(region::Request::KeepInTouch));
         let Some(link) = self.link(network) else {
-            return false;
+            return Ok(false);
         };
         self.used.retain(|it| !Arc::ptr_eq(it, &link));
         self.used.drain(..self.used.len().saturating_sub(MOST_LINKS));
@@ -46,14 +46,17 @@ impl Touch {
         link.send(id, &request).expect("it fits in a frame");
         let response = link.receive(id, Instant::now() + TO_ANSWER).ok().flatten();
         link.forget(id);
-        let is_taken = response.as_ref().is_some_and(|it| it.message.is_ok());
-        match response.map(|it| it.message) {
+        let answer = response.map(|it| it.message);
+        match &answer {
             Some(Ok(_)) => self.used.clear(),
             Some(Err(_)) => link.retire_if_denied(),
             None => link.retire(),
         }
         self.used.push(link);
-        is_taken
+        match answer {
+            Some(Err(Refusal::Denied(why))) => Err(Error::Denied(why)),
+            answer => Ok(matches!(answer, Some(Ok(_)))),
+        }
     }
 
     fn link(&self, network: &Network) -> Option<Arc<Link>> {

@@ -23,7 +23,7 @@ const LIST_EVERY: Duration = Duration::from_secs(10);
 /// A server that has failed for so long is left until it is listed again.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 
-/// When any server last took a sign, if one has.
+/// When any server last took a sign, if one has, and none has refused the token since.
 #[derive(Clone, Default)]
 pub struct LastTouch(Arc<Mutex<Option<Instant>>>);
 
@@ -32,8 +32,8 @@ impl LastTouch {
         self.0.lock().expect("nothing panics under it").map(|it| it.elapsed())
     }
 
-    fn note(&self) {
-        *self.0.lock().expect("nothing panics under it") = Some(Instant::now());
+    fn note(&self, taken: Option<Instant>) {
+        *self.0.lock().expect("nothing panics under it") = taken;
     }
 }
 
@@ -72,9 +72,14 @@ async fn with_one(source: Cluster, server: String, last: LastTouch) {
         let touch = touch.clone();
         let give =
             move |admin: &Admin| admin.keep_in_touch(&mut touch.lock().expect("the client does not panic"));
-        if matches!(source.call(give).await, Ok(true)) {
-            answered = Instant::now();
-            last.note();
+        match source.call(give).await {
+            Ok(true) => {
+                answered = Instant::now();
+                last.note(Some(answered));
+            }
+            Ok(false) => {}
+            // A server takes the end of a token for the end of `follow`, and goes on.
+            Err(_) => last.note(None),
         }
         sleep(EVERY).await;
     }
