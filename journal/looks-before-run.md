@@ -37,3 +37,10 @@ and a tenant can sign up on another machine afterwards. A listing or a helper in
 The guess by folder is gone, so a fork is cleared unless it has `--same-tenant`. A trial fork without that option now costs a read of the whole version, and may be one version ahead of its source.
 
 `import` no longer advises `pagefold drop` when the name is taken. The database may be the live one that the same file was imported into long ago.
+
+## Tried independently
+
+- 25 starts on a new machine, with a `*` or a whole name, with and without `--looks-inside` or `link`, and with tokens to read or write a folder, one database or another folder.
+  Each was refused with the reason, or found its file. In an outage a `*` is refused, and under `--looks-inside` the program's look waits.
+- 48 forks, in the parent's folder and in another, after deletions, updates and drops in three kinds of table. None had a deleted row's bytes, while all 24 with `--same-tenant` had.
+- The fault check forks with no token, so its forks had begun to be cleared. It now passes `--same-tenant`, and so does what it did before.

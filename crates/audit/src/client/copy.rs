@@ -43,11 +43,11 @@ impl Duplicate {
                 Ok(Connection::open_with_flags(&self.file, OpenFlags::SQLITE_OPEN_READ_ONLY)?)
             }
             Via::Fork => {
-                run(&mut self.command(&["fork", &self.source, &self.name, &version]))?;
+                run(&mut self.command(&["fork", "--same-tenant", &self.source, &self.name, &version]))?;
                 self.open("&mode=ro")
             }
             Via::Restore => {
-                run(&mut self.command(&["fork", &self.source, &self.name]))?;
+                run(&mut self.command(&["fork", "--same-tenant", &self.source, &self.name]))?;
                 let restored = self.restore_beside_a_writer(&version, watched)?;
                 self.open(&format!("&version={restored}"))
             }
