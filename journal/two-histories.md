@@ -40,7 +40,7 @@ which we don't edit, recover a backup into a fresh server with `--yes` or with n
 | --- | --- |
 | Two `follow`s. One is cut off, and the other is killed 1, 4, 6, 8 or 12 s later, or is paused, or goes on. And one `follow` that loses only the source's answers. | In all 8 the promotion was refused or the source had stopped. |
 | The token that `follow` shows the source is revoked. | **Two histories, with no word.** The source took the token's end for the end of `follow` and went on, while `follow` took the refusals for silence. Now a `follow` whose token is refused attests nothing until it is heard again (`regions/refused_follow_attests_that_source_has_stopped`). |
-| A tunnel between `follow` and the source is killed. | **Two histories, with no word. This is not cured.** |
+| A tunnel between `follow` and the source is killed. | **Two histories, with no word. This is not cured** (`regions/closed_tunnel_passes_for_stopped_source`). |
 
 The tunnel closes both ends. To the source that is a killed `follow`, and to `follow` it is a killed source. One of the two would have to assume the worse:
 
