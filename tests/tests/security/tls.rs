@@ -252,7 +252,8 @@ fn a_recovery_stops_an_old_server_that_wants_tls_and_is_cut_off_from_the_pack_st
         fs::write(&packs, "").is_ok()
     });
     assert!(insert().status.success());
-    Pagefold::serve_with(&["--packs", moved.to_str().unwrap()]).command(&["recover"]);
+    Pagefold::serve_with(&["--packs", moved.to_str().unwrap()])
+        .command(&["recover", "--accept-two-histories"]);
     let refused = insert();
     assert!(String::from_utf8_lossy(&refused.stdout).contains("recovered elsewhere"), "{refused:?}");
 }

@@ -38,7 +38,7 @@ fn the_time_of_a_lost_commit_is_refused_though_its_owners_clock_was_behind_the_l
     let mut new = Rack::of(0);
     new.packs = rack.packs.clone();
     new.add();
-    command(&new, &["recover"]);
+    command(&new, &["recover", "--accept-two-histories"]);
     // On a very slow machine the commit has been folded, and so is not lost.
     if let Ok(past) = connect(&format!("{}&at={time}", uri("shop", new.address(0)))) {
         assert_eq!(past.number("SELECT count(*) FROM t"), 1);
