@@ -53,8 +53,8 @@ It runs this rule alone, without `steps.rs`, and its servers compare their clock
 | an owner and a writer at once | 1, 1 | 38,410 | 6,130 | 34,741 | 2,468 |
 | the same | 3, 3 | 40,919 | 595 | 42,126 | 1,804 |
 
-The last three rows are what is left. A frozen owner with several writers believes their earlier confirmations until both are retracted, and forgets what they outweighed if it fails first.
-`steps.rs` still refuses those times if the date is put right in that boot.
+The last three rows were what was left. A frozen owner with several writers believed their earlier confirmations until both were retracted, and forgot what they outweighed if it failed first.
+That has [since been cured](#a-frozen-owner).
 
 ## Cost
 
@@ -69,3 +69,60 @@ No case of `steps.rs` could be deleted. Each is the only guard for a commit with
 backup has the very bytes of one made after a year's outage, which must answer. It deletes nothing, and the next backup under a right clock replaces it.
 
 A client can confirm a wrong date by lying, for all databases of its server. That takes the protection away, and does no more. Counting only a database's own writers would leave a quiet tenant with no third machine.
+
+## Tried independently
+
+### A frozen owner
+
+The fault was wider than the sweep showed. It needed no failover: on a lone server, one writer confirmed the date, the other clocks moved on by 8 s, and a second writer committed. `at=` showed that commit
+6 s early, before and after a restart. And the sweep's servers compared their clocks as they thawed. If a commit comes first, two servers with one writer gave 1,086 wrong answers too.
+
+**A frozen machine is always behind.** So an earlier confirmation still outweighs a writer that is behind, but one that is ahead gets a *provisional* dispute. That is stored in its commit's own log write, and only a
+later confirmation ends it. The owner asks the other servers for one at once, and `at=` waits for that, for up to 20 s. After a failover the dispute is dropped if the writer's date has still not come.
+
+| wrong answers in 100,000 under a frozen owner | 1 server, 3 writers | 3 servers, 3 writers |
+| --- | --- | --- |
+| before | 1,187 | 1,602 |
+| with provisional disputes | 115 | not run |
+| and with no dismissal by a later course that is at or beyond a fast writer's | 0 | 0 |
+
+The 115 came from dismissing a writer that is contradicted before and after. A lead is only a lower bound, so the corrected date contradicted a right writer whose commit had been held up.
+With 40 times the histories, up to 7 in 4,000,000 were left. That was the model's fault: a slow oscillator's count went back over a freeze. Without that, all eight rows have none.
+
+**What it costs**, in times of 100,000 that are refused though right:
+
+| wrong | servers, writers | before | after |
+| --- | --- | --- | --- |
+| nobody | each of the four | 0 | 0 |
+| writers, or liars; the owner is answered before it fails | 2, 1, or 3, 3 | 0 | 0 |
+| writers; the owner fails straight after a commit | 3, 3 | 0 | 4 |
+| liars; the same | 3, 3 | 0 | 32 |
+| writers | 1, 3 | 0 | 4 |
+| liars | 1, 3 | 1,408 | 2,203 |
+
+No rule can spare the third row, since a frozen owner that failed would have left the same records. There is no further write for a commit, but a fast writer's log writes can each carry the list, and its
+server watches the reports for as long as it writes. Neither was timed. An idle database stores the end of a dispute only at its next `at=` or round of upkeep, which can be a minute away.
+
+Keeping the provisional dispute unseen until a failover was not built: it gives the wrong answer above in the meantime.
+
+**Left, by argument only.** A commit that was sent just before a freeze confirms the date when it is heard. If it overtakes one that was sent during the freeze, it ends that one's dispute. The next commit disputes nearly the same times again, if there is one.
+
+### The changed tests
+
+The sweep's common steps had been given a size that no lie has, which left out the hard case. They have the lies' sizes again: the old rule bars 521 and 523 times there, and the new one none, once servers answer when asked.
+The two scripts whose first writer now shares the server's shifted date are as strict as before. Each plays a past in which all clocks were right, and its verdict is unchanged.
+
+### Real processes
+
+Three servers on etcd took about 550 commits in each run, from a right writer and one other, with 11 to 13 kills and pauses. Then 160 to 196 times were opened.
+
+| the other writer | wrong | refused afterwards | refused during the faults |
+| --- | --- | --- | --- |
+| right | 0 | 0 | 0 of 13 |
+| 2 s behind | 0 | 0 | 0 of 14 |
+| 2 s ahead | 0 | 0 | 0 of 12 |
+| an hour ahead | 0 | 0 | 2 of 13 |
+
+The two refusals are a cost of the cure: the old rule had none in such a run. With no faults and a writer 2 s ahead, a follower answered 150 of 150 rightly. A cluster of 0.1.0 was upgraded one machine at a time, with one step back, under old and new extensions with right and wrong clocks:
+all 28 commits opened by their times, and `trust-dates` was refused until the end. It was also refused to a read token, a write token and an admin of another scope.
+A server that is alone in its pool hears from no other server, so it is as a lone one.

@@ -100,9 +100,17 @@ fn a_writer_only_raises_the_alarm_once_another_machine_bears_the_server_out() {
         write(&right, &server.uri("other"));
         rows_at(&shop, &first) == "1"
     });
-    assert_eq!(rows_at(&shop, &write(&wrong, &shop)), "2");
+    assert_eq!(rows_at(&shop, &write(&machine(-3600), &shop)), "2");
     let counts = ["clock_disagreements", "clock_disputes"];
     assert_eq!(counts.map(|name| server.counter(name)), [2, 1]);
+
+    // A right writer would be ahead too, had the server been frozen for an hour since. Only a later word tells.
+    let last = write(&wrong, &shop);
+    assert_disputed(&shop, &last);
+    eventually("it was borne out again", || {
+        write(&right, &server.uri("other"));
+        rows_at(&shop, &last) == "3"
+    });
 }
 
 #[test]

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub const AGREEMENT: Duration = Duration::from_millis(250);
 /// An oscillator gains or loses no more than one part in so many.
 const DRIFT: u64 = 10_000;
+/// Servers that are asked to confirm the date have done so by then, after a few of their reports.
+const ANSWER_WITHIN: Duration = Duration::from_secs(20);
 /// So many servers are remembered, and as many writers' machines. One of them may then go wrong at no cost.
 pub const MOST_OF_A_KIND: usize = 2;
 
@@ -72,6 +74,19 @@ impl Objection {
     pub fn new(now: Look, lead: i64, source: Source) -> Self {
         let (boot, course, is_local) = (now.boot, now.course(), source == Source::Local);
         Self { boot, course, lead, first: now.count, last: now.count, is_local, was_outweighed: false }
+    }
+
+    /// Whether it is outweighed, but is just what a right writer would say had this machine been frozen since, count and all.
+    ///
+    /// Such a machine is always behind. Only a later confirmation shows that it is not.
+    pub fn is_provisional(self) -> bool {
+        self.was_outweighed && self.lead > 0
+    }
+
+    /// Whether it is provisional, and its writers named dates that had still not come when their commits had been `made`.
+    pub fn is_belied(self, made: Timestamp) -> bool {
+        let named = i128::from(self.first) + i128::from(self.course) + i128::from(self.lead);
+        self.is_provisional() && named > i128::from(made.0) + AGREEMENT.as_micros() as i128
     }
 
     /// Whether both are against the same course.
@@ -146,7 +161,11 @@ impl Confirmations {
     /// If the writers are contradicted both before and after, it does not matter that all other dates have stepped in between.
     pub fn weigh(&self, mut objection: Objection) -> Option<Objection> {
         for later in self.0.iter().filter(move |it| it.look.count >= objection.last) {
+            // The lead is only the least that it can be, and each freeze adds to the true course.
+            let may_have_thawed =
+                objection.lead > 0 && later.look.course() >= objection.course.saturating_add(objection.lead);
             match later.allows(&objection) {
+                Some([false, _]) if may_have_thawed => objection.was_outweighed = false,
                 Some([owner, false]) if owner || objection.was_outweighed => return None,
                 Some([_, true]) => objection.was_outweighed = false,
                 Some(_) | None => {}
@@ -158,6 +177,15 @@ impl Confirmations {
     /// Whether a machine bore the owner out shortly before an objection. That stands only until the machine retracts it.
     pub fn outweigh(&self, objection: &Objection) -> bool {
         self.0.iter().any(|it| it.lasts_until(objection.last) && it.allows(objection) == Some([true, false]))
+    }
+
+    /// Whether an objection is provisional, and other servers will soon have answered it.
+    pub fn will_answer(&self, objection: &Objection, now: Look) -> bool {
+        let is_recent = objection.boot == now.boot
+            && Duration::from_micros(now.count.saturating_sub(objection.first)) < ANSWER_WITHIN;
+        let is_server =
+            |it: &Confirmation| matches!(it.source, Source::Server(_)) && it.lasts_until(now.count);
+        objection.is_provisional() && is_recent && self.0.iter().any(is_server)
     }
 
     /// A time that has come, if another machine has just confirmed the date.

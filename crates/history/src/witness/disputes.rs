@@ -145,7 +145,8 @@ impl Disputes {
 #[derive(Debug)]
 pub struct Judge {
     disputes: Disputes,
-    /// Those that an earlier confirmation outweighs. They bar nothing, unless that is retracted before another comes.
+    /// Those of slow writers that an earlier confirmation outweighs. They bar nothing, unless that is retracted before another comes.
+    /// A fast writer's are among the `disputes`, as [provisional](Objection::is_provisional) ones.
     outweighed: Vec<Dispute>,
     /// A time that had come by the last commit that another machine has confirmed. No later one was made before it.
     reached: Timestamp,
@@ -164,6 +165,17 @@ impl Judge {
 
     pub fn reached(&self) -> Timestamp {
         self.reached
+    }
+
+    /// Whether another machine's word could end a provisional dispute.
+    pub fn wants_confirmation(&self) -> bool {
+        self.disputes.list.iter().any(|it| it.objection.is_some_and(Objection::is_provisional))
+    }
+
+    /// Whether all that disputes a time is about to be answered by other servers.
+    pub fn awaits_servers(&self, time: Timestamp, now: Look, confirmations: &Confirmations) -> bool {
+        let mut covering = self.disputes.list.iter().filter(|it| it.times.has(time));
+        covering.all(|it| it.objection.is_some_and(|it| confirmations.will_answer(&it, now)))
     }
 
     /// Takes a writer's word on the commit that has just been `dated`.
@@ -188,8 +200,12 @@ impl Judge {
         let times =
             Misdated { after: writer.earliest.max(self.reached).min(dated), until: writer.latest.max(dated) };
         let dispute = Dispute { times, newest: dated, objection: Some(objection) };
-        let is_disputed = !(is_outweighed || lead.unsigned_abs() > micros(MOST_DISAGREEMENT) && is_agreed());
         self.quiet_since = now.count;
+        if objection.is_provisional() {
+            self.disputes.add(dispute);
+            return Some(Disagreement { lead, is_disputed: !confirmations.will_answer(&objection, now) });
+        }
+        let is_disputed = !(is_outweighed || lead.unsigned_abs() > micros(MOST_DISAGREEMENT) && is_agreed());
         if is_disputed {
             self.outweighed.drain(..).chain([dispute]).for_each(|it| self.disputes.add(it));
         } else if is_outweighed {
@@ -216,6 +232,9 @@ impl Judge {
         // Whoever was right, the commits had been made by the time of a later confirmation.
         let cut = |it: Dispute| {
             let passed = confirmations.passed(self.quiet_since, it.objection.is_some_and(|it| it.is_local));
+            if it.objection.zip(passed).is_some_and(|(objection, passed)| objection.is_belied(passed)) {
+                return None;
+            }
             it.within(Timestamp(0), passed.map_or(it.times.until, |passed| passed.max(it.newest)))
         };
         let left = || self.disputes.list.iter().filter_map(weigh).filter_map(cut);

@@ -8,6 +8,7 @@ mod disputes;
 #[cfg(test)]
 mod sweep;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use pagefold_format::{DatabaseId, Timestamp, Version, words};
@@ -40,6 +41,8 @@ pub struct WriterDate {
 /// What a server's databases share: the machines that have borne its date out.
 pub(crate) struct Shared {
     confirmations: Mutex<Confirmations>,
+    /// Whether a dispute waits for a new one.
+    is_wanted: AtomicBool,
     /// Without a name for the boot, the count is this process's alone.
     boot: u64,
 }
@@ -47,7 +50,13 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(clock: &dyn crate::Clock) -> Self {
         let boot = clock.uptime().map_or_else(|| fastrand::u64(..), |(boot, _)| boot);
-        Self { confirmations: Mutex::default(), boot }
+        Self { confirmations: Mutex::default(), is_wanted: AtomicBool::new(false), boot }
+    }
+
+    fn ask_for(&self, judge: &Judge) {
+        if judge.wants_confirmation() {
+            self.is_wanted.store(true, Ordering::Relaxed);
+        }
     }
 }
 
@@ -64,6 +73,11 @@ impl OtherServers<'_> {
     /// Takes note that it has been seen not to be. Says whether it had confirmed the date.
     pub fn retract(&self, machine: u64) -> bool {
         self.0.witnesses.confirmations.lock().retract(Source::Server(machine))
+    }
+
+    /// Whether a dispute has waited for their word since the last call.
+    pub fn take_request(&self) -> bool {
+        self.0.witnesses.is_wanted.swap(false, Ordering::Relaxed)
     }
 
     /// The date less the oscillator's count, in microseconds. A confirmation holds only while that stays the same.
@@ -94,10 +108,9 @@ impl Ledger {
     pub fn new(State { manifest, disputes, .. }: &State, archive: &Archive) -> Self {
         let (saved, reached) = (&manifest.extras.disputes, manifest.extras.reached.unwrap_or_default());
         let newest = disputes.as_ref().filter(|logged| logged.revision > saved.revision).unwrap_or(saved);
-        Self {
-            judge: Judge::new(newest.clone(), reached, look(archive)),
-            logged: (newest.revision, Version(0)),
-        }
+        let judge = Judge::new(newest.clone(), reached, look(archive));
+        archive.witnesses.ask_for(&judge);
+        Self { judge, logged: (newest.revision, Version(0)) }
     }
 }
 
@@ -126,6 +139,7 @@ impl Writers<'_> {
         let Ledger { judge, logged } = &mut self.0.timeline.lock().ledger;
         let outcome =
             judge.hear((dated, now), testimony, &mut archive.witnesses.confirmations.lock(), is_agreed);
+        archive.witnesses.ask_for(judge);
         if logged.0 != judge.disputes().revision {
             *logged = (judge.disputes().revision, version);
         }
@@ -150,6 +164,7 @@ impl Writers<'_> {
         let judge = &mut self.0.timeline.lock().ledger.judge;
         if !is_mirror {
             judge.review(&self.0.archive.witnesses.confirmations.lock());
+            self.0.archive.witnesses.ask_for(judge);
         }
         judge.disputes().clone()
     }
@@ -186,6 +201,11 @@ impl Writers<'_> {
     pub(crate) fn unless_disputed(&self, time: Timestamp) -> Result<(), Error> {
         let covering = self.disputed_times().into_iter().filter(|it| it.has(time));
         let Some(times) = covering.reduce(Misdated::join) else { return Ok(()) };
+        let (now, shared) = (look(&self.0.archive), &self.0.archive.witnesses);
+        if self.0.timeline.lock().ledger.judge.awaits_servers(time, now, &shared.confirmations.lock()) {
+            let why = "a writer's clock is ahead of this server's, and the other servers are being asked; try again";
+            return Err(Error::Unavailable(why.into()));
+        }
         let [time, after, until] = [time, times.after, times.until].map(words::time);
         Err(Error::OutOfRange(format!(
             "what was newest at {time} is not known: a writer's or a server's clock was wrong, and no other machine \

@@ -33,6 +33,15 @@ enum Wrong {
     Both,
 }
 
+/// When an owner fails.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fails {
+    /// Once the other servers have answered what it asked them at its last commit.
+    Answered,
+    /// Straight after that commit.
+    AtOnce,
+}
+
 #[derive(Default)]
 struct Machine {
     error: i64,
@@ -45,6 +54,11 @@ struct Machine {
 }
 
 impl Machine {
+    /// Its count stands still for so long. It must not go back, as it would on a slow oscillator.
+    fn miss(&mut self, time: i64) {
+        self.missed += time + time * self.rate / 1_000_000;
+    }
+
     fn look(&self, now: i64) -> Look {
         let count = 3 * YEAR + (now - START) + (now - START) * self.rate / 1_000_000 - self.missed;
         Look { boot: self.boot, count: count as u64, date: Timestamp((now + self.error) as u64) }
@@ -100,14 +114,28 @@ fn compare_servers(servers: &mut [Machine], now: i64) {
     }
 }
 
-fn history(rng: &mut Rng, wrong: Wrong, servers: usize, writers: usize) -> (Vec<Made>, Disputes) {
+fn history(
+    rng: &mut Rng,
+    (wrong, fails): (Wrong, Fails),
+    servers: usize,
+    writers: usize,
+) -> (Vec<Made>, Disputes) {
     let machine = |_| Machine { boot: rng.u64(..), rate: rng.i64(-90..90), ..Machine::default() };
     let (mut servers, mut writers) = (Vec::from_iter((0..servers).map(machine)), vec![0; writers]);
     let (mut now, mut dated, mut owner, mut is_any_wrong) = (START, 0, 0, false);
     let mut judge = Judge::new(Disputes::default(), Timestamp(0), servers[0].look(now));
     let (mut commits, mut logged, mut reached) = (Vec::new(), Disputes::default(), Timestamp(0));
     while now < START + SPAN {
+        if judge.wants_confirmation() {
+            servers[owner].compared = None;
+            if fails == Fails::Answered {
+                compare_servers(&mut servers, now);
+                judge.review(&servers[owner].confirmations);
+                logged = judge.disputes().clone();
+            }
+        }
         now += rng.i64(1..10 * SECOND);
+        let mut has_thawed = false;
         if rng.u8(..100) < if is_any_wrong { 10 } else { 2 } {
             servers.iter_mut().for_each(|it| it.error = rng.i64(-20 * MILLI..20 * MILLI));
             writers.iter_mut().for_each(|it| *it = rng.i64(-20 * MILLI..20 * MILLI));
@@ -122,17 +150,17 @@ fn history(rng: &mut Rng, wrong: Wrong, servers: usize, writers: usize) -> (Vec<
             }
             if is_any_wrong && wrong == Wrong::FrozenOwners {
                 let pause = error(rng).abs().min(100 * SECOND);
-                (servers[owner].error, servers[owner].missed) = (-pause, servers[owner].missed + pause);
-                now += pause;
+                servers[owner].error = -pause;
+                servers[owner].miss(pause);
+                (now, has_thawed) = (now + pause, true);
             }
             if is_any_wrong && matches!(wrong, Wrong::Writers | Wrong::Both) {
                 *rng.choice(&mut writers).unwrap() = error(rng);
             }
         }
         if wrong == Wrong::LiarsAmidSteps && rng.u8(..20) == 0 {
-            // No lie has this size, even less a pause. One that a step makes true looks like a right writer of a frozen owner.
-            let step = rng.i64(20 * SECOND..60 * SECOND);
-            servers.iter_mut().for_each(|it| it.missed += step);
+            let step = error(rng).abs().min(100 * SECOND);
+            servers.iter_mut().for_each(|it| it.miss(step));
             now += step;
         }
         // The next owner has only what was logged, and a server that has restarted has no confirmation.
@@ -143,8 +171,12 @@ fn history(rng: &mut Rng, wrong: Wrong, servers: usize, writers: usize) -> (Vec<
             (server.boot, server.confirmations, server.compared) = (boot, Confirmations::default(), None);
             owner = rng.usize(..servers.len());
             judge = Judge::new(logged.clone(), reached, servers[owner].look(now));
+            servers[owner].compared.take_if(|_| judge.wants_confirmation());
         }
-        compare_servers(&mut servers, now);
+        // A machine that thaws can take a commit before it reads a report.
+        if !(has_thawed && fails == Fails::AtOnce) {
+            compare_servers(&mut servers, now);
+        }
 
         let (look, writer, delays) =
             (servers[owner].look(now), rng.usize(..writers.len()), [delay(rng), delay(rng)]);
@@ -172,14 +204,20 @@ fn history(rng: &mut Rng, wrong: Wrong, servers: usize, writers: usize) -> (Vec<
         assert!(logged.times().len() <= MOST);
         commits.push(Made { at: now, dated, delay: delays[0] + delays[1] });
     }
+    if fails == Fails::Answered && judge.wants_confirmation() {
+        servers[owner].compared = None;
+        compare_servers(&mut servers, now);
+        judge.review(&servers[owner].confirmations);
+        logged = judge.disputes().clone();
+    }
     (commits, logged)
 }
 
-fn sweep(wrong: Wrong, servers: usize, writers: usize) -> Counts {
+fn sweep(wrong: Wrong, fails: Fails, servers: usize, writers: usize) -> Counts {
     let (mut counts, exactness) = (Counts::default(), DISAGREEMENT.as_micros() as i64 + 50 * MILLI);
     for seed in 0..HISTORIES {
         let mut rng = Rng::with_seed(seed);
-        let (commits, disputes) = history(&mut rng, wrong, servers, writers);
+        let (commits, disputes) = history(&mut rng, (wrong, fails), servers, writers);
         let disputed = disputes.times();
         for time in (0..QUESTIONS).map(|_| START + rng.i64(0..SPAN)) {
             // By how much each commit is on the wrong side of the time.
@@ -195,7 +233,7 @@ fn sweep(wrong: Wrong, servers: usize, writers: usize) -> Counts {
             counts.refused_needlessly += usize::from(is_refused && !is_wrong);
         }
     }
-    println!("{wrong:?}, {servers} servers, {writers} writers: {counts:?}");
+    println!("{wrong:?}, {fails:?}, {servers} servers, {writers} writers: {counts:?}");
     counts
 }
 
@@ -204,17 +242,19 @@ const SHAPES: [(usize, usize); 4] = [(1, 1), (1, 3), (2, 1), (3, 3)];
 #[test]
 fn right_clocks_cost_no_time() {
     for (servers, writers) in SHAPES {
-        let counts = sweep(Wrong::Nobody, servers, writers);
+        let counts = sweep(Wrong::Nobody, Fails::AtOnce, servers, writers);
         assert_eq!((counts.wrong_without, counts.refused), (0, 0));
     }
 }
 
 #[test]
 fn one_wrong_clock_at_a_time_gives_no_wrong_answer() {
-    for wrong in [Wrong::Owners, Wrong::Either] {
+    for wrong in [Wrong::Owners, Wrong::FrozenOwners, Wrong::Either] {
         for (servers, writers) in SHAPES {
-            let counts = sweep(wrong, servers, writers);
-            assert!(counts.wrong_without > 1000 && counts.wrong == 0);
+            for fails in [Fails::Answered, Fails::AtOnce] {
+                let counts = sweep(wrong, fails, servers, writers);
+                assert!(counts.wrong_without > 1000 && counts.wrong == 0);
+            }
         }
     }
 }
@@ -223,19 +263,26 @@ fn one_wrong_clock_at_a_time_gives_no_wrong_answer() {
 fn no_writer_bars_a_time_while_servers_bear_each_other_out() {
     for wrong in [Wrong::Writers, Wrong::Liars, Wrong::LiarsAmidSteps] {
         for (servers, writers) in SHAPES {
-            let counts = sweep(wrong, servers, writers);
+            let counts = sweep(wrong, Fails::Answered, servers, writers);
             assert!(counts.wrong == 0 && (counts.refused == 0 || servers == 1));
         }
     }
 }
 
-/// Neither is promised. A frozen owner trusts its last confirmations until they are retracted, and may fail before that.
+/// An owner that fails before it is answered can't be told from one that was frozen.
 #[test]
-fn most_wrong_answers_are_refused_under_a_frozen_owner_or_two_wrong_clocks() {
-    for wrong in [Wrong::FrozenOwners, Wrong::Both] {
-        for (servers, writers) in SHAPES {
-            let counts = sweep(wrong, servers, writers);
-            assert!(counts.wrong < counts.wrong_without / 4);
-        }
+fn a_fast_writer_bars_few_times_when_its_owner_fails_at_once() {
+    for wrong in [Wrong::Writers, Wrong::Liars] {
+        let counts = sweep(wrong, Fails::AtOnce, 3, 3);
+        assert!(counts.wrong == 0 && counts.refused < HISTORIES as usize * QUESTIONS / 1000);
+    }
+}
+
+/// That is not promised.
+#[test]
+fn most_wrong_answers_are_refused_under_two_wrong_clocks() {
+    for (servers, writers) in SHAPES {
+        let counts = sweep(Wrong::Both, Fails::Answered, servers, writers);
+        assert!(counts.wrong < counts.wrong_without / 4);
     }
 }

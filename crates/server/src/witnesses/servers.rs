@@ -45,6 +45,10 @@ pub async fn keep_confirming(address: &str, members: &Members, archive: &Archive
         if has_lost_one || has_changed {
             (due, pause, course) = (Instant::now(), TICK, OtherServers(archive).course());
         }
+        // A request does not cut short the pause after a try that has failed.
+        if OtherServers(archive).take_request() && pause == TICK {
+            due = Instant::now();
+        }
         // Dead servers' reports stay the same, and are not worth another try.
         if due <= Instant::now() && !reports.is_empty() && last.as_ref() != Some(&reports) {
             let machines = BTreeSet::from_iter(reports.keys().map(|server| machine(server))).len();
