@@ -128,6 +128,22 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Fixing the bugs of 5645dc8: what was checked](correctness-round.md)
 - [Faults that do not yet stay where they are](faults-left-open.md)
 - [A transaction's function runs once, unless it is declared repeatable](functions-run-once.md)
+- [A wait that nobody finishes](abandoned-waits.md)
+- [A local file whose commit is in doubt is barred to every SQLite](barred-files.md)
+- [The console's wrong answers](console-answers.md)
+- [A failed transaction stays failed](failed-stays-failed.md)
+- [Commands that guessed: a look before `run`, and a fork's tenant](looks-before-run.md)
+- [The packages are also tested on the newest Python, Node and drivers](newest-drivers.md)
+- [No date ever deletes](no-date-deletes.md)
+- [One way in to the sequencer](one-way-in.md)
+- [A purge succeeds only on what it knows](purges-that-know.md)
+- [Reading without owning](reading-without-owning.md)
+- [Serving only the last release](serving-only-the-last-release.md)
+- [A part that is slow without being dead](slow-parts.md)
+- [A package never mends a stale read](stale-reads-are-errors.md)
+- [Two clocks date each commit](two-clocks.md)
+- [A promotion or a recovery that may leave two histories needs a word of its own](two-histories.md)
+- [TypeORM: a query runner for each caller](typeorm-runner-for-each-caller.md)
 
 ## Bugs
 
