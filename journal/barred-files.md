@@ -3,7 +3,7 @@
 ## The problem
 
 A transaction may write Pagefold and a local file. If its process died after the cluster had saved it, a SQLite without the extension found a hot journal and undid the file's part
-(`client/bare_sqlite_undoes_saved_commit`). A cron job or a look with the shell was enough.
+(`transactions/bare_sqlite_undoes_saved_commit`). A cron job or a look with the shell was enough.
 
 [We had called that impossible to fix](bugs/crash-in-commit-saves-one-file.md), since such a SQLite can't ask the cluster and its look for the super-journal never fails.
 We had looked at the wrong call. SQLite opens a journal with `O_NOFOLLOW`, and takes one that exists and can't be opened for hot. It then fails, and changes nothing.

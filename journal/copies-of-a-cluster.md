@@ -63,7 +63,7 @@ A copy whose etcd has the original's URLs, and that can't call the original, see
 
 ### Why, and what the second one does
 
-Leave the `cp` and the renames out of `server/copy_made_after_stop_deletes_packs`, and it restarts etcd and starts a new server. That server reads the same bytes from both stores, gets the same answers to its calls, and has the same settings.
+Leave the `cp` and the renames out of `servers/copy_made_after_stop_deletes_packs`, and it restarts etcd and starts a new server. That server reads the same bytes from both stores, gets the same answers to its calls, and has the same settings.
 So any rule that stops the copy also stops a cluster that comes back from a power cut on new servers. The same holds for the client in `server/copy_under_same_urls_takes_address`.
 
 We weighed taking a `--data` that the cluster has never seen for a move, if etcd has had an election since the last server ran. It was not built: a cloned machine passes it, and a pool that is replaced after the loss of its rack does not.
@@ -112,5 +112,5 @@ We guessed that a recovery would not reach another cell's group if only that had
 
 ## Tried independently
 
-Two servers that started together on new disks at the old addresses took each other for the earlier ones, in 7 starts of 8 (`server/new_disks_vouch_for_each_other`). A port that listened was the proof, and each read the list
+Two servers that started together on new disks at the old addresses took each other for the earlier ones, in 7 starts of 8 (`servers/new_disks_vouch_for_each_other`). A port that listened was the proof, and each read the list
 before the other had taken its address off it. Now a server does that before it answers any call, the probe waits for an answer, and the list is read again afterwards.

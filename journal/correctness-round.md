@@ -100,7 +100,7 @@ listings, the last fold's checkpoint, two of the date's steps and two of panics.
 An independent reader found 21 changed tests as strict as before, and one rightly looser. The two scripts of deadlocks have their bounds of 2.5 s again. These remain:
 
 - `views.rs` no longer checks that a padded transaction which has only read refuses `serialize`.
-- `operator/restart_in_outage_stops_creation` failed twice in six runs with its fix. Its waits were raised to 10 s, with no proof of the cause and no second reader.
+- `servers/restart_in_outage_stops_creation` failed twice in six runs with its fix. Its waits were raised to 10 s, with no proof of the cause and no second reader.
 - The manual's exception for files with no journal has grown from the local file to any.
 
 The reproductions of earlier releases ran on c7cf03f8. All 36 of 23cab19 and all 58 of 9bf803e passed. Of 0f4ad6b's, 130 passed, `known_returning_row_is_lost` showed, and ten did not reach their faults.

@@ -48,7 +48,7 @@ been missed. That transaction is busy, once.
 - It is never failed beside a write that waits at a row, whose reset would roll back and tell nobody.
 - It is not failed if the callback is first found at its `COMMIT`. Nothing has failed in it then, and it is validated by pages.
 - To fail every such transaction would stop a program that sets its callback for each attempt. So none fails again until one has been heard from `BEGIN` to `COMMIT`.
-  Meanwhile a `RELEASE` that leaves the transaction open is known to have been an inner one, which alone cures `repeats/unheard_savepoint_confirms_lost_order`.
+  Meanwhile a `RELEASE` that leaves the transaction open is known to have been an inner one, which alone cures `programs/unheard_savepoint_confirms_lost_order`.
 
 If all hooks are replaced inside a transaction, a pragma that SQLite answers from page 1 calls no code of ours. That is an assumption.
 

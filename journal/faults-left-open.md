@@ -42,5 +42,5 @@ Most of these had been read in the code or seen once. Each now has a script with
 | `replicas/gap_before_old_record_is_not_mended` | "The log lacks version 3", after `recover`. | Without a link, the record [may be of another history](kept-stores.md). |
 | `cluster/reads_stall_after_ceph_is_founded_anew` | In 45 s, 5 reads took a second. None did before, or after a restart. | Shutting librados down can wait for a silent monitor. |
 
-The exit that avoids a crash in librados now has `server/exit_destroys_rados_under_its_threads`, which failed with that exit taken out. An outdated supervisor's removal of a new monitor
+The exit that avoids a crash in librados now has `servers/exit_destroys_rados_under_its_threads`, which failed with that exit taken out. An outdated supervisor's removal of a new monitor
 [had been fixed](bugs/half-made-changes-of-monitors.md), with tests.

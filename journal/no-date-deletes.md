@@ -1,7 +1,7 @@
 # No date ever deletes
 
 **The problem.** Collection went by the time that most machines' dates had reached together. That took the machines for independent, and they are not: they share a time server. With three machines
-40 days ahead for a minute, a history that was two minutes old was deleted from a window of 30 days (`machines/one_wrong_time_server_deletes_history`). The vote had been mended three times: for clocks that are wrong in turn,
+40 days ahead for a minute, a history that was two minutes old was deleted from a window of 30 days (`clocks/one_wrong_time_server_deletes_history`). The vote had been mended three times: for clocks that are wrong in turn,
 for reports from before a step, and for machines that had fallen silent. A restart still forgot the silent ones (`load/restarted_server_counts_no_silent_machine`).
 
 | option | verdict |
@@ -39,7 +39,7 @@ Three random runs of two minutes on three machines stepped all dates or one by 2
 a fast one and a slow one. No version, hold or drop was lost. Nor was one in a recovery on three machines that were 40 days ahead, though the hold then ends 40 days later.
 
 **One loss was found by reading.** The date only capped a count. One that began 40 days ahead kept that lead after the dates were put right, and leapt when they went wrong again. That ended a hold of an hour. It also deleted
-the history on a server that had started in between, and so knew of no lead (`machines/count_begun_ahead_leaps_with_date`).
+the history on a server that had started in between, and so knew of no lead (`clocks/count_begun_ahead_leaps_with_date`).
 
 | option | verdict |
 | --- | --- |

@@ -42,14 +42,14 @@ A busy database that has had one restart keeps some version a few seconds too lo
 `retire-cell --cancel` first asks how many retirements of the cell have succeeded, and is carried out only if that has not changed. It uses the exchange of counted requests, so no message is new.
 A count that has moved ends the command, where other requests would ask again: to go on would undo the later retirement all the same.
 
-Under a load of over 100, `operator/remount_in_retirement_loses_packs` once had a retirement succeed with a pack missing. Our reading is that a put went to the bare mount point, and the look at the mark came after the mount was back.
+Under a load of over 100, `cells/remount_in_retirement_loses_packs` once had a retirement succeed with a pack missing. Our reading is that a put went to the bare mount point, and the look at the mark came after the mount was back.
 It did not show again. A retirement now also lists its successor at the end, and fails if a copy is not there.
 
 ## Tried independently
 
 **The listing at a retirement's end closed half of its race.** Between a put and the look at the mark, a copy reads its original again, which the old script slows by 2 s. A mount that came late fitted into that.
 But the old cell can be listed as a bare mount point too, and then nothing was copied and nothing was missed. A retirement now copies in two passes.
-`operator/brief_unmount_in_retirement_loses_packs` stages both moments with no timing. An ordinary put still has only the marks before and after it.
+`cells/brief_unmount_in_retirement_loses_packs` stages both moments with no timing. An ordinary put still has only the marks before and after it.
 
 **The exception for keys that go within 25 hours gave a wrong answer.** The purge succeeded, named no key, and printed a time after the deletion, which is the manual's test of an erasure (`tenants/purge_hides_keys_that_go_tomorrow`).
 Nothing says when such a row was deleted, so no earlier time can be printed. To fail always would fail every daily job that has steady deletions. So a purge fails, and such a job gives `--daily`.

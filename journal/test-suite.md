@@ -46,7 +46,7 @@ The run in the new clone used 170 minutes of processor time, so it got ten of th
 | `a_group_waits_if_a_damaged_disk_proves_writes…` | a member that was killed as it wrote its store [proved no commits](bugs/torn-store-proves-nothing.md) | in the supervisor |
 | the trials of `failed_requests`, on a busy disk | the lone server's writes [piled up for good](bugs/slow-disk-wedges-lone-server.md) | in the embedded store |
 | `careless_clients_of_rich_schemas…` | an attempt that rolled back read in `sqlite_sequence` that its trigger had been given a higher id, [as promise 2 allows](../docs/rows.md#exact-ids). The replay knew that only of a direct insert | in the replay, only for an attempt that does not commit and whose own trigger has taken an id |
-| `operator/restart_in_outage_stops_creation` | it killed [the only witness](bugs/last-witness-restarts-in-outage.md) | in the test, and an open bug |
+| `servers/restart_in_outage_stops_creation` | it killed [the only witness](bugs/last-witness-restarts-in-outage.md) | in the test, and an open bug |
 
 The second failed once in 24 runs when twelve shared one core, which is a cheap way to starve a test without a busy machine: `taskset -c 0`. With a pause of 1.5 s between the
 two beginnings it failed at the same page. Eight other tests begin in the same way.
@@ -145,7 +145,7 @@ Nineteen copies of `lib.py` had 4,596 lines. `serve` had seven signatures, and `
 is evidence of a bug. So `tests/rig` has each piece of logic once, and thin modules keep the signatures of each kind of scene. A thread's error still ends only those scripts that it ended before.
 Three libraries for a wrong date became one. The harness, and no longer each library, takes `PAGEFOLD_*` out of a script's environment.
 
-`operator/retirement_fills_successor` could not set its scene in any run while the disk was over 80% full, with the old library and programs too. It passed 18 times on an emptier disk, and once on a tmpfs. We first blamed a race with the start of etcd, but a
+`cells/retirement_fills_successor` could not set its scene in any run while the disk was over 80% full, with the old library and programs too. It passed 18 times on an emptier disk, and once on a tmpfs. We first blamed a race with the start of etcd, but a
 pause there changed nothing. It needs a new database in the cell on that disk, and the likely cause is that a nearly full cell gets none.
 
 ### Benchmarks that were deleted

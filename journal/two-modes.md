@@ -45,9 +45,9 @@ An independent check compared the tests that changed with what they had been:
 There no file can refuse `locking_mode=EXCLUSIVE`. Unheard statements can set it, commit and set it back, and nothing then shows that SQLite has kept its snapshot. Refusing the attachment would cure that, but it is ordinary use.
 So a snapshot that has only been read fails as soon as we find that statements went unheard on it. That covers every later call to the file: a page, a pragma that is being prepared, or a change of `mmap_size`.
 
-One case is left, in which SQLite makes no call at all: a statement that was prepared earlier and needs only page 1 (`client/unheard_exclusive_mode_keeps_header`). From reading SQLite's source, nothing else can be put in its way.
+One case is left, in which SQLite makes no call at all: a statement that was prepared earlier and needs only page 1 (`transactions/unheard_exclusive_mode_keeps_header`). From reading SQLite's source, nothing else can be put in its way.
 Giving the memory database's file our methods makes its pager write to it. An authorizer or a progress handler of ours would take the application's, and can be replaced just as the callback was.
-A rollback by a temporary R-tree is the same kind (`client/unheard_rollback_keeps_snapshot`).
+A rollback by a temporary R-tree is the same kind (`transactions/unheard_rollback_keeps_snapshot`).
 
 ## Hooks
 
@@ -57,7 +57,7 @@ is now validated by pages. That also ends the worry that a hook might set a pre-
 The serial replay watches its rows through an update hook, and would have tested nothing but pages. It says `PRAGMA pagefold_trust_hooks`.
 It can't do without, and nor can the tests that use a hook to get inside a statement. But the pragma takes a safeguard away, so only a debug build has it, and `scripts/replay` now uses that build.
 
-Between two rows of a query, SQLite's count of cache hits is still the only sign of such a blob. An application that resets the count and makes up the very same number hides it (`client/reset_counts_hide_blob`).
+Between two rows of a query, SQLite's count of cache hits is still the only sign of such a blob. An application that resets the count and makes up the very same number hides it (`transactions/reset_counts_hide_blob`).
 The only cure that we know is to validate every query by pages.
 
 ## What a local file does too

@@ -4,7 +4,7 @@
 
 On SQLite, TypeORM has one connection and gives all its callers one query runner. The package put a proxy of that runner before each caller, and guessed whose statement it had:
 by turns of the promise queue, by whether a request's transactions had overlapped, and by how soon a `release()` came. Each fix refined a guess, and the next find came with the fix.
-`tests/known-bugs/repeats/typeorm_sweep.py` overlaps, nests and fails transactions at random, and showed that the guesses lost more confirmed rows than no package at all.
+`tests/scenarios/packages/typeorm_sweep.py` overlaps, nests and fails transactions at random, and showed that the guesses lost more confirmed rows than no package at all.
 
 | 400 rounds | confirmed rows lost | failed rows saved |
 | --- | --- | --- |

@@ -8,6 +8,6 @@
 
 **Fix.** A scope's entries may take as much as its `--max-history-size`. Further actions are refused before they are logged.
 
-**Tests.** `server/admin_grows_action_log`.
+**Tests.** `servers/admin_grows_action_log`.
 
 **Cost.** Two reads and a write for each scope that acts, in each 20 s. A scope that has used up its part needs a token with a higher limit.

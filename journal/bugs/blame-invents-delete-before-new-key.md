@@ -8,6 +8,6 @@
 
 **Fix.** The search ends where the key leads to no row, and the command says which versions it has not searched, and how to search them.
 
-**Test.** `tests/known-bugs/tenants/blame_invents_delete_before_new_key.py` and `tests/known-bugs/tenants/blame_advises_limit_that_fails.py`, which failed before.
+**Test.** `tests/scenarios/tenants/blame_invents_delete_before_new_key.py` and `tests/scenarios/tenants/blame_advises_limit_that_fails.py`, which failed before.
 
 **Cost.** Such a row needs a second `blame`, by its old key.

@@ -1,6 +1,6 @@
 # A framework's block went on after an error had rolled it back
 
-**Found by** an independent test of the clients. Each script is in `tests/known-bugs/repeats`.
+**Found by** an independent test of the clients. Each script is in `tests/scenarios/packages`.
 
 **How it showed.** A loop caught each item's error. Django's and SQLAlchemy's blocks then succeeded without the earlier items, and better-sqlite3's failed with the later ones saved.
 After an outage in an inner block, Django's outer one succeeded with nothing saved. A migration that lost its commit left foreign keys off.

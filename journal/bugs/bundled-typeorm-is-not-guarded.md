@@ -9,6 +9,6 @@
 **Fix.** Its driver sends a known pragma, and stores the connection before the event loop's next turn. For so long a setter on `Object.prototype` shows us the driver.
 To refuse the `SAVEPOINT` instead was turned down: TypeORM answers a failed start by rolling back whichever transaction is open.
 
-**Test.** `repeats/bundled_typeorm_loses_confirmed_commit`. Minified bundles of TypeORM 0.3.31 and 1.1.4 were tried by hand, with and without the fix.
+**Test.** `packages/bundled_typeorm_loses_confirmed_commit`. Minified bundles of TypeORM 0.3.31 and 1.1.4 were tried by hand, with and without the fix.
 
 **Cost.** None that lasts.

@@ -11,7 +11,7 @@
 
 **Fix of the first.** A release that finds no checkpoint looks for a fence in the first cell. If there is one, it fences the id in its own cell too, and goes on with the first cell's folder. Holds and references count as ever.
 
-**Test.** `operator/release_misses_packs_left_in_first_cell`, which failed before.
+**Test.** `backups/release_misses_packs_left_in_first_cell`, which failed before.
 
 **Cost.** One more listing for such an id, which needs the first cell.
 

@@ -12,7 +12,7 @@
 
 If a hook replaces the trace callback inside the very step that was made busy, that statement can be busy once more. Nothing is lost by that.
 
-**Test.** `loops/lost_lock_is_called_interrupted`, `conflict_after_savepoint_is_called_interrupted`, `conflict_after_undone_schema_is_interrupt`, `lost_lock_beside_local_file_is_called_half_saved`
+**Test.** `transactions/lost_lock_is_called_interrupted`, `conflict_after_savepoint_is_called_interrupted`, `conflict_after_undone_schema_is_interrupt`, `lost_lock_beside_local_file_is_called_half_saved`
 and `tenants/plain_commit_with_local_file_always_fails`. Each fails without its fix. The third was found by a race, and its script now moves the snapshot on purpose.
 
 **Cost.** In plain mode, a holder that has lost the lock may still change pages that it has already changed, and learns of its loss only later.

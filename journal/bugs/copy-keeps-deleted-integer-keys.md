@@ -8,6 +8,6 @@
 
 **Fix.** Each divider becomes the highest rowid before it, or the least number of its own length, so no page changes its layout. `secure_delete` has the same remains, as it has in SQLite, and is not fixed: the owner would have to add an interior page to commits that never read it. There was no time to try that.
 
-**Test.** `tests/known-bugs/tenants/copy_keeps_deleted_integer_keys.py`, which failed before.
+**Test.** `tests/scenarios/tenants/copy_keeps_deleted_integer_keys.py`, which failed before.
 
 **Cost.** Clearing reads each leaf twice, from a local file.

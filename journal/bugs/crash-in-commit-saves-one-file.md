@@ -12,10 +12,10 @@ The voucher lies inside the super-journal, so the two go in one deletion. SQLite
 
 We had [turned this down](../two-files.md#after-a-crash) because only our own VFS would ask. But the extension can listen to SQLite's, and the next to open such a file is nearly always the application itself.
 
-**Still open.** A SQLite without the extension can't ask (`client/bare_sqlite_undoes_saved_commit`). No fix is possible: it decides by files on this machine alone, and those can't change in the same instant as the cluster.
+**Still open.** A SQLite without the extension can't ask (`transactions/bare_sqlite_undoes_saved_commit`). No fix is possible: it decides by files on this machine alone, and those can't change in the same instant as the cluster.
 Nor can it be made to refuse, since its look for the super-journal never fails. That was wrong: its open of the journal can fail, and [now does](../barred-files.md).
 
-**Test.** `client/crash_in_commit_saves_one_file` and `outcomes/local_files_follow_the_cluster`. Each fails without the fix. The second also passed on SQLite 3.55, and on 3.44 with `SQLITE_DEBUG`.
+**Test.** `transactions/crash_in_commit_saves_one_file` and `transactions/local_files_follow_the_cluster`. Each fails without the fix. The second also passed on SQLite 3.55, and on 3.44 with `SQLITE_DEBUG`.
 
 **Cost.** One more sync for such a commit. After such a crash the local file can't be used until the cluster answers. If it never will, as when the snapshot has left the history, the error says how to decide by hand (`outcomes/local_file_outlives_its_voucher`).
 A program that names its cluster only in a URI, and uses the local file first, is refused until it is given `PAGEFOLD_URL` (`outcomes/program_with_url_never_starts_again`). An independent test found both. Either was a silent loss before.

@@ -10,7 +10,7 @@
 
 A new test also found that a date which was before the last commit at a boot, and was then set, had all the times in between refused as skipped. Those up to that commit now open.
 
-**Test.** `backups/date_behind_from_boot_shows_later_commit`, `a_date_that_was_behind_from_a_boot_bars_the_times_just_after_its_commits` and the two after it.
+**Test.** `clocks/date_behind_from_boot_shows_later_commit`, `a_date_that_was_behind_from_a_boot_bars_the_times_just_after_its_commits` and the two after it.
 
 **Cost.** A virtual machine that is paused for over 5 s looks the same. Afterwards `at=` is refused, for good, for the earlier times of that boot which follow a commit by less than the pause. In a busy database that is all of them.
 With three machines it is only the last minute. `version=` and a commit's own time still work.

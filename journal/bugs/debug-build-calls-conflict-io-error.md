@@ -13,5 +13,5 @@ call already, before the second file was written.
 
 **Cost.** Only with such a build and an attached file: transactions go by pages, and large ones hold up other writers. Not measured.
 
-**A file that was attached after the transaction had written pages** came too late for that. The next write now takes the lock as it starts, and is busy if it can't (`client/late_attach_makes_conflict_io_error`, which fails without this).
+**A file that was attached after the transaction had written pages** came too late for that. The next write now takes the lock as it starts, and is busy if it can't (`transactions/late_attach_makes_conflict_io_error`, which fails without this).
 An independent test showed its cost: that write is busy for an unrelated commit too (`outcomes/late_attach_is_busy_in_debug_build`). It stays, since applications retry a busy error and not an I/O error.

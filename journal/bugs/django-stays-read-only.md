@@ -8,4 +8,4 @@
 
 **Fix.** A query in the block begins none, as before.
 
-**Test.** `repeats/django_stays_read_only_after_reading`.
+**Test.** `packages/django_stays_read_only_after_reading`.

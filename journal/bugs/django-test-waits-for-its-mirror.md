@@ -8,4 +8,4 @@
 
 **Fix.** A savepoint does not count as the first statement.
 
-**Test.** `repeats/django_test_case_with_mirror_waits_for_itself`.
+**Test.** `packages/django_test_case_with_mirror_waits_for_itself`.

@@ -1,6 +1,6 @@
 # Three gaps in the Django backend
 
-**Found by** an independent test of the packages. Each script is in `tests/known-bugs/repeats`, and is the test.
+**Found by** an independent test of the packages. Each script is in `tests/known-bugs/repeats` and `tests/scenarios`, and is the test.
 
 | script | how it showed, and the cause | fix |
 | --- | --- | --- |

@@ -8,6 +8,6 @@
 
 **Fix.** It resolves the path by the rule of `import`, and copies the list.
 
-**Test.** `tests/known-bugs/tenants/export_follows_anothers_link.py` and `tests/known-bugs/tenants/export_gives_group_the_acl_mask.py`, which failed before.
+**Test.** `tests/scenarios/tenants/export_follows_anothers_link.py` and `tests/scenarios/tenants/export_gives_group_the_acl_mask.py`, which failed before.
 
 **Cost.** None.

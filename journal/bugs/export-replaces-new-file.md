@@ -9,4 +9,4 @@
 **Fix.** It looks again, and takes a free name only if that is still free. Its file is locked and named `.pagefold-export-…`, and the next export to that folder deletes those that nobody has locked.
 A file with no name (`O_TMPFILE`) would need a second way for NFS, and catching signals would miss `SIGKILL`.
 
-**Test.** `operator/export_replaces_file_made_meanwhile` and `operator/interrupted_export_leaves_hidden_copy`, which failed before.
+**Test.** `tenants/export_replaces_file_made_meanwhile` and `tenants/interrupted_export_leaves_hidden_copy`, which failed before.

@@ -1,6 +1,6 @@
 # What a test of the functions that run once, and of the drivers' guards, found
 
-**Found by** an independent test of those changes. Each script is in `tests/known-bugs/repeats`.
+**Found by** an independent test of those changes. Each script is in `tests/known-bugs/repeats` and `tests/scenarios`.
 
 | script | how it showed, and the cause | fix |
 | --- | --- | --- |

@@ -8,4 +8,4 @@
 
 **Fix.** The list of dropped databases is a record too. A live database that has been dropped since it was created is back. With a subject the feed begins at the oldest version, if that is from before it came back.
 
-**Test.** `regions/feed_misses_drop_after_recovery`, `regions/undrop_ends_feed_on_follower` and `operator/undrop_ends_feed_of_one_subject`, which failed before.
+**Test.** `regions/feed_misses_drop_after_recovery`, `regions/undrop_ends_feed_on_follower` and `erasure/undrop_ends_feed_of_one_subject`, which failed before.

@@ -9,6 +9,6 @@
 **Fix.** The owner reads up to eight such pages beforehand, and they go with the commit. To read them into the cache, as for other stale pages, was tried first and did not help:
 the cache keeps no superseded page once its successor has been folded. A table of more pages can still lose in this way, and wins at its retry.
 
-**Test.** `outcomes/large_insert_loses_to_other_tables_sequence`.
+**Test.** `transactions/large_insert_loses_to_other_tables_sequence`.
 
 **Cost.** Those reads, and up to eight pages of memory while the commit waits.

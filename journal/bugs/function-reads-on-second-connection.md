@@ -10,6 +10,6 @@
 Django and `pagefold.connect` unwind at once. SQLAlchemy would discard a connection that such an exception passes through, though its session may outlive the function,
 and in Node the query may be a timer's. So there the function runs to its end first.
 
-**Test.** `repeats/function_reads_through_second_connection`, and `SecondConnection` in `python/outcomes.py` for plain use.
+**Test.** `packages/function_reads_through_second_connection`, and `SecondConnection` in `python/outcomes.py` for plain use.
 
 **Cost.** Such functions take turns, after one wasted call. We don't see a read in another thread or on a plain `sqlite3` connection, and can't begin again once the function has saved something elsewhere.

@@ -1,6 +1,6 @@
 # Four ways past the guards of `transaction(fn)`
 
-**Found by** an independent test of the clients. Each script is in `tests/known-bugs/repeats`.
+**Found by** an independent test of the clients. Each script is in `tests/known-bugs/repeats` and `tests/scenarios`.
 
 | script | how it showed, and the cause | fix |
 | --- | --- | --- |

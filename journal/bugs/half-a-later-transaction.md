@@ -8,6 +8,6 @@
 
 **Fix.** It watches each later one that has written too, and hears an empty commit.
 
-**Test.** `repeats/half_a_later_transaction_is_reported_saved`, `repeats/whole_function_is_reported_partly_saved`, and two cases of `outcomes.py`.
+**Test.** `packages/half_a_later_transaction_is_reported_saved`, `packages/whole_function_is_reported_partly_saved`, and two cases of `outcomes.py`.
 
 **Cost.** None.

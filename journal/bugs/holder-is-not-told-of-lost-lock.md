@@ -8,6 +8,6 @@
 
 **Fix.** So does a transaction that is named `locked`, or that takes the lock by its process's default. A `yielding` one does not, since it lets go on purpose, and nor does one that has given way.
 
-**Test.** `repeats/lost_lock_commits_after_another`, which fails without the fix.
+**Test.** `programs/lost_lock_commits_after_another`, which fails without the fix.
 
 **Cost.** After a freeze or a cut of over 3 s, such a transaction is busy if anyone has committed, where it used to be so only for a conflict.

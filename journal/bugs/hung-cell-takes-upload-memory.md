@@ -12,7 +12,7 @@ had to win the one new place of each second.
 That left the memory shared. If the hung uploads filled it to the brim, as 30 of 14 MB do, 3 of 22 healthy commits found no room. Now, in a cluster of several cells, the uploads to one may
 hold no more than they leave free. Letting an upload's first megabytes in regardless was rejected, since every large one that is put off would send them again and again.
 
-**Test.** `uploads_that_hang_in_one_group_take_no_place_of_anothers`, and `load/hung_cell_takes_upload_memory` in tests/known-bugs.
+**Test.** `uploads_that_hang_in_one_group_take_no_place_of_anothers`, and `load/hung_cell_takes_upload_memory` in tests/scenarios.
 
 **Cost.** After a shortage each group tries one more upload in each second, so a few more are sent in vain. With several cells, a tenant whose work is all in one has about half as many large
 commits under way at once.

@@ -8,6 +8,6 @@
 
 **Fix.** An index that can be checked, and that neither the built-in nor the system's SQLite finds sound, is refused. Only the operator can ask the application's, and says so by `--trust-indexes`.
 
-**Test.** `operator/import_takes_damaged_computed_index`.
+**Test.** `tenants/import_takes_damaged_computed_index`.
 
 **Cost.** A sound file from a third release needs that flag if the releases round one of its keys differently.

@@ -8,4 +8,4 @@
 
 **Fix.** The server does so before it answers the first.
 
-**Test.** `operator/interrupted_drop_stays_listed`, which failed before.
+**Test.** `erasure/interrupted_drop_stays_listed`, which failed before.

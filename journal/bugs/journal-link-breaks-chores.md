@@ -8,6 +8,6 @@
 
 **Fix.** It leads to a hidden, empty file. SQLite follows no link to a journal, so it is refused as before. `export` removes both.
 
-**Test.** `packages/journal_link_breaks_chores`.
+**Test.** `programs/journal_link_breaks_chores`.
 
 **Cost.** A SQLite older than 3.31 follows the link, and is not barred.

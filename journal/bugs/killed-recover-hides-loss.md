@@ -8,6 +8,6 @@
 
 **Fix.** The cluster is given the words, as `untold/<id>`, before the database is adopted, and a server adds its own before it gives a database a spare name. Every run reports those and fails, and has them forgotten only after it has printed them. Printing at once would not do, since a script that repeats the command sees only the last status. A closed standard output no longer hides the problems either.
 
-**Test.** `tests/known-bugs/operator/killed_recover_hides_loss`.
+**Test.** `tests/scenarios/backups/killed_recover_hides_loss`.
 
 **Cost.** Two small requests in each run, and new messages in protocol 6. A server of 5645dc8 keeps no such record.

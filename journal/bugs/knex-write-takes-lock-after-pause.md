@@ -8,4 +8,4 @@
 
 **Fix.** It looks just before each try.
 
-**Test.** `repeats/knex_write_takes_lock_beside_other_database`.
+**Test.** `packages/knex_write_takes_lock_beside_other_database`.

@@ -17,7 +17,7 @@ At first any change of the schema was kept so too. Two existing tests showed tha
 
 Two other ways were weighed. To have a move wait for such a transaction would not help a server that must stop. A grace period at the next owner would have stopped the writers of all tables.
 
-**Test.** `failover/pause_ends_table_lock`, `machines/move_ends_table_lock` and `failover/idle_table_lock_is_not_handed_on`.
+**Test.** `failover/pause_ends_table_lock`, `failover/move_ends_table_lock` and `failover/idle_table_lock_is_not_handed_on`.
 
 **Cost.** A large transaction that is left open keeps its tables' writers waiting, as on a local file, until the database's budget of five minutes or more is spent. They wait 1.5 s for one
 whose process has died. Its heartbeat makes ten requests a second. After an owner's crash nothing is handed over, and the transaction can be busy.

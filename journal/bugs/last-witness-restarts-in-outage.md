@@ -1,6 +1,6 @@
 # A test of creation in an outage failed now and then
 
-**Found by** runs of `operator/restart_in_outage_stops_creation`, which failed twice in six with its fix. Its waits were raised to 10 s on a guess.
+**Found by** runs of `servers/restart_in_outage_stops_creation`, which failed twice in six with its fix. Its waits were raised to 10 s on a guess.
 
 **How it showed.** A new database could not be opened after two servers had restarted in turn, while the pack store was down.
 

@@ -8,6 +8,6 @@
 
 **Fix.** So does one that waits for it. It fails if it has not seen the turn for 8 s, and no cell is closed in under 10 s.
 
-**Test.** `operator/late_cancel_undoes_later_retirement`.
+**Test.** `cells/late_cancel_undoes_later_retirement`.
 
 **Later.** A request that a server first read after its pause was taken for new. The command now [sends a count](../purges-that-know.md#a-cancel-that-comes-late).

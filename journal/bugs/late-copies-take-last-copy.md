@@ -10,6 +10,6 @@
 
 **Not chosen.** Putting the copy back. That could race with a purge, and bring deleted rows back.
 
-**Test.** `operator/late_copies_take_last_copy`, which failed before.
+**Test.** `cells/late_copies_take_last_copy`, which failed before.
 
 **Cost.** Deleting such a copy needs every etcd group to answer. The late copy of a pack that was cut off a layer stays as long as that layer.

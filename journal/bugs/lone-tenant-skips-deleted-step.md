@@ -8,7 +8,7 @@
 
 **Fix.** They are read whenever a step is due. A deleted step counts if several of them have had it and none has gone past without it. One alone does not count, or a trial in staging would stop production.
 
-**Test.** `tests/known-bugs/tenants/lone_tenant_skips_deleted_step.py`, which failed before.
+**Test.** `tests/scenarios/tenants/lone_tenant_skips_deleted_step.py`, which failed before.
 
 **Cost.** Migrating one tenant reads the record of each that is beside it.
 

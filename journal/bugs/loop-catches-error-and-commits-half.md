@@ -15,10 +15,10 @@
 **Fix.** A connection of `pagefold.connect` keeps such a transaction open in name, and saves nothing until the program has rolled back, begun anew or been refused one commit.
 A write for which the driver begins a transaction goes ahead, so that a program which never rolls back gets to that commit.
 
-**Test.** `CaughtError` in `python/outcomes.py`, and `repeats/function_is_confirmed_after_lost_savepoint`.
+**Test.** `CaughtError` in `python/outcomes.py`, and `packages/function_is_confirmed_after_lost_savepoint`.
 
 **Cost.** A program that goes on after such an error with no rollback has one more commit fail.
 
 A loop with a savepoint for each item is [now safe on any connection](savepoints-go-on-after-lost-transaction.md).
 
-**Still open** on a plain connection, for a loop with none (`repeats/caught_error_saves_later_part`). Python's `rollback()` and `commit()` send nothing once SQLite has no transaction, so the extension can't tell the rest of a lost one from the next.
+**Still open** on a plain connection, for a loop with none (`programs/caught_error_saves_later_part`). Python's `rollback()` and `commit()` send nothing once SQLite has no transaction, so the extension can't tell the rest of a lost one from the next.

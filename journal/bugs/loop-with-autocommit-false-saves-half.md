@@ -8,6 +8,6 @@
 
 **Fix.** There it is armed again by each commit and rollback. A rollback after the loss sends `BEGIN` first, since the driver's would fail and begin no other.
 
-**Test.** `repeats/loop_with_autocommit_false_saves_half`, which failed and now passes on Python 3.12.1. On 3.11, which has no such mode, it checks nothing.
+**Test.** `packages/loop_with_autocommit_false_saves_half`, which failed and now passes on Python 3.12.1. On 3.11, which has no such mode, it checks nothing.
 
-A second independent test found that a `with db:` whose commit had lost left the guard off. That arms it too: `repeats/lost_block_with_autocommit_false_disarms_guard`.
+A second independent test found that a `with db:` whose commit had lost left the guard off. That arms it too: `packages/lost_block_with_autocommit_false_disarms_guard`.

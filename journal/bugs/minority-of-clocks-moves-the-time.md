@@ -20,8 +20,8 @@ An emptied manifest, and the age of the last commit when a lock is reclaimed dur
 To skip every comparison after a step was the first idea, but one clock that keeps stepping would then keep all others from being overruled.
 Reports that are under a minute off are compared as before. Those overrule only after some seconds, and to hold them back would overrule a step that all machines take.
 
-**Test.** `machines/overruled_clocks_delete_history`, `machines/overruled_clocks_drag_commits`, `machines/overruled_clocks_end_hold_and_drop`,
-`machines/wrong_clocks_in_turn_delete_history`,
+**Test.** `clocks/overruled_clocks_delete_history`, `clocks/overruled_clocks_drag_commits`, `clocks/overruled_clocks_end_hold_and_drop`,
+`clocks/wrong_clocks_in_turn_delete_history`,
 `an_overruled_clock_that_another_is_ahead_of_neither_eats_the_window_nor_drags_commits`, and the tests in `members/heard.rs`.
 
 **Cost.** When all machines step by over a minute, commits follow one or two heartbeats later than they did, and collection up to 20 s later.

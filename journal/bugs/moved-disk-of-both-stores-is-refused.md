@@ -8,6 +8,6 @@
 
 **Fix.** Two stores on one file system also have a name together, made of both inodes. Only that file system or a snapshot of it has the same.
 
-**Test.** `backups/moved_disk_of_both_stores_is_refused`.
+**Test.** `clocks/moved_disk_of_both_stores_is_refused`.
 
 **Cost.** None.

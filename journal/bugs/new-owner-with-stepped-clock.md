@@ -14,7 +14,7 @@ With two machines, the other's word counts only as far as the date has stepped b
 
 To enter the server's own step at every takeover was the first idea. But that step is often an old correction, and would then cost all the commits of the boot.
 
-**Test.** `machines/failover_to_slow_clock_shows_later_commit`, `machines/fast_clock_hides_commit_after_outage`,
+**Test.** `clocks/failover_to_slow_clock_shows_later_commit`, `clocks/fast_clock_hides_commit_after_outage`,
 `a_commit_of_a_passing_owner_that_the_others_say_is_slow_shows_at_no_earlier_time` and `a_commit_of_a_new_owner_whose_date_has_just_stepped_ahead_is_missing_at_no_later_time`.
 
 **Cost.** When machines take the same step of under a minute some seconds apart, a commit in between may cost the times of that step, and a few seconds more.

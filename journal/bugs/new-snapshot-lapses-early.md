@@ -9,7 +9,7 @@
 **Fix.** An owner does not hear when a short reader ends, so it could not tell a paused process from one that is done. A process now says so, once, 2 to 4 s after its last snapshot of a
 database. Until then, or for 35 s, the owner keeps the snapshots that it may have open. To keep every snapshot for that long would have made `pagefold gc` and purges wait as long.
 
-**Test.** `server/new_snapshot_lapses_early`.
+**Test.** `servers/new_snapshot_lapses_early`.
 
 **Cost.** One message each time that a process leaves a database idle, and one more lock at each begin. An extension of an earlier release still has 8 s, and so has a process whose link ends
 while it is paused.

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the packages.
 
-**How it showed.** A function that was declared repeatable popped its input, and its repeat saved an empty value (`repeats/repeatable_function_uses_input_up`).
+**How it showed.** A function that was declared repeatable popped its input, and its repeat saved an empty value (`packages/repeatable_function_uses_input_up`).
 
 **What was tried.** [Looking at all that it can reach](../functions-run-once.md) failed three times. So a small trial on a local database compared two calls' statements instead, up to their first read, after which they may rightly differ.
 

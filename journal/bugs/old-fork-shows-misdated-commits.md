@@ -8,6 +8,6 @@
 
 **Fix.** Such a fork's whole past up to its first takeover by this release counts as its parent's.
 
-**Tests.** `backups/old_fork_shows_misdated_commits`.
+**Tests.** `clocks/old_fork_shows_misdated_commits`.
 
 **Cost.** Its own commits from before then need a token for `*`.

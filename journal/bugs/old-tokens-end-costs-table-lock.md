@@ -9,6 +9,6 @@
 
 **Fix.** A writer that is awaited already stays so, until the same deadline. To have the heartbeat read the file sooner was not needed.
 
-**Test.** `repeats/old_tokens_end_costs_table_lock`.
+**Test.** `programs/old_tokens_end_costs_table_lock`.
 
 **Cost.** A large transaction whose token ends for good always keeps its tables for the 1.5 s.

@@ -8,6 +8,6 @@
 
 **Fix.** A record that is against the numbers is passed over, and the rest must agree. A new step is compared with the last that is numbered as it is.
 
-**Test.** `tests/known-bugs/tenants/one_record_reorders_steps_of_others.py` and `tests/known-bugs/tenants/applied_unnumbered_file_stops_new_steps.py`, which failed before.
+**Test.** `tests/scenarios/tenants/one_record_reorders_steps_of_others.py` and `tests/scenarios/tenants/applied_unnumbered_file_stops_new_steps.py`, which failed before.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ And a job that walked a query and committed every ten rows was busy at the eleve
 
 **Fix.** A check of one table looks at neither the free list nor unused pages. The one writer may now run it in a padded file.
 
-**Left open, and [fixed later](loops-are-busy-for-no-conflict.md):** the job (`client/lone_batch_is_busy`), and the counts and whole checks (`client/holder_is_busy_at_page_count`). Two cures were
+**Left open, and [fixed later](loops-are-busy-for-no-conflict.md):** the job (`transactions/lone_batch_is_busy`), and the counts and whole checks (`transactions/holder_is_busy_at_page_count`). Two cures were
 weighed and not built, since each would harm more programs than it helps:
 
 - With no padding under `writers=one`, a first write would be busy whenever another writer had changed the file's length. Unchanged programs don't retry.

@@ -8,6 +8,6 @@
 
 **Fix.** It goes by the trusted date, as commits do.
 
-**Tests.** `machines/overruled_date_hides_drop_from_feed`.
+**Tests.** `clocks/overruled_date_hides_drop_from_feed`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ bore a date out.
 when they are made. Each sample is compared, and a starting server looks twice a second. A verdict stands until the clock steps. At a start, only a
 server that takes a connection bears a date out.
 
-**Tests.** `machines/overruled_clock_misdates_commits`, `machines/restart_does_not_overrule_wrong_clock` and `backups/dead_reports_overrule_right_date`.
+**Tests.** `clocks/overruled_clock_misdates_commits`, `clocks/restart_does_not_overrule_wrong_clock` and `clocks/dead_reports_overrule_right_date`.
 
 **Cost.** Up to 30 more reads of the members after a start, and 100 every five minutes while overruled. A start takes up to 0.3 s longer if a machine is off.

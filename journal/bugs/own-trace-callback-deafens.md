@@ -3,7 +3,7 @@
 **Found by** outside readers of 0f4ad6b, in its first form. Who found the others was not recorded.
 
 **How it showed.** As several bugs with one cause: `client/known_kept_snapshot`, `client/failed_rtree_write_keeps_snapshot`,
-`client/interrupted_reset_loses_transaction`, `client/serialize_gives_zeros`, `client/lost_release_fails_later_use` and `client/unchanged_write_is_interrupted`.
+`transactions/interrupted_reset_loses_transaction`, `client/serialize_gives_zeros`, `client/lost_release_fails_later_use` and `client/unchanged_write_is_interrupted`.
 
 **Cause.** A connection has one trace callback. Once the application had set its own, we heard no statement start or end.
 

@@ -9,6 +9,6 @@ probably wrong. The next connection was accepted and slow again, but did not giv
 
 **Fix.** A dial that is only slow restores the deadline, with or without TLS.
 
-**Test.** `operator/pause_in_handshake_fails_open`.
+**Test.** `servers/pause_in_handshake_fails_open`.
 
 **Cost.** A URL that leads to a listener which never speaks fails after `PAGEFOLD_TIMEOUT`, and no longer after 7 to 10 s. So may a name that a slow resolver does not find. A refused connection still fails in 2 s.

@@ -12,6 +12,6 @@ The mirror image had the same fault: a run that was paused before it stored a ch
 
 A lock that never runs out would be as safe, but one killed run would then stop all backups.
 
-**Test.** `tests/known-bugs/operator/paused_backup_deletes_needed_pack`.
+**Test.** `tests/scenarios/backups/paused_backup_deletes_needed_pack`.
 
 **Cost.** A second survey in a run that has something to delete, and one small read for each database that has changed. A run that is killed as it deletes leaves its notice for good, at eight bytes a layer. A command of 5645dc8 knows of neither object, and is held back by time alone as before.

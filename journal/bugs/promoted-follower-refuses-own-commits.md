@@ -8,6 +8,6 @@
 
 **Fix.** A promotion ends every doubt at the latest that it may be then, or at the last time that the source has closed. Later commits that are dragged along note their own.
 
-**Test.** `backups/promoted_follower_refuses_its_own_commits`.
+**Test.** `clocks/promoted_follower_refuses_its_own_commits`.
 
 **Cost.** None is known.

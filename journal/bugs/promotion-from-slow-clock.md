@@ -8,6 +8,6 @@
 
 **Fix.** Every batch carries that doubt, up to the newest commit. To send it only with a fenced source's last batch, as first proposed, would have left the same answer after `promote --source-is-down`.
 
-**Test.** `backups/promotion_from_slow_clock_shows_later_commits` and `backups/lost_source_with_slow_clock_shows_later_commits`.
+**Test.** `clocks/promotion_from_slow_clock_shows_later_commits` and `clocks/lost_source_with_slow_clock_shows_later_commits`.
 
 **Cost.** While a source's date is back by an unexplained step of over 5 s, even a right one, its follower refuses the times since, for good. It stores a manifest every 5 s for each database that is written.

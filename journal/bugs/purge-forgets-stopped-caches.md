@@ -15,7 +15,7 @@
 
 **Left.** A spare that starts in the moment between a purge's list and its calls still answers for the old disk.
 
-**Tests.** In tests/known-bugs/operator: `spare_answers_purge_for_stopped_server`, `recovery_forgets_stopped_cache`, `dead_server_cannot_be_forgotten`,
+**Tests.** In tests/scenarios: `spare_answers_purge_for_stopped_server`, `recovery_forgets_stopped_cache`, `dead_server_cannot_be_forgotten`,
 `dropped_sibling_fails_purge` and `release_misses_packs_after_retirement`. `servers::retirements::a_smaller_cluster_releases_the_packs_that_had_been_moved`.
 
 **Cost.** Once a server's disk has been replaced or wiped, a purge needs `--forget-stopped-servers` once. After a recovery, a purge needs every cell.

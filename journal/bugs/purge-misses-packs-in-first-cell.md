@@ -10,6 +10,6 @@
 
 **Not chosen.** Deleting every pack in the first cell too. Each cell's collection would then need that one.
 
-**Test.** `operator/purge_misses_packs_left_in_first_cell`, which failed before.
+**Test.** `erasure/purge_misses_packs_left_in_first_cell`, which failed before.
 
 **Cost.** Deleting a pack outside the first cell takes two more reads of one byte, or three calls in all. Deleting one that is gone already needs the first cell. Packs that an earlier purge has missed stay.

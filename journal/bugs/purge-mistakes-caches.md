@@ -10,6 +10,6 @@
 
 **Not chosen.** A random id in the folder would be shared by the clones of a disk. So a disk that comes back with another address and other names still needs `--forget-stopped-servers`.
 
-**Tests.** In tests/known-bugs/operator: `purge_overlooks_server_that_was_silent`, `spare_starts_during_purge` and `renamed_cache_fails_every_purge`.
+**Tests.** In tests/scenarios/erasure: `purge_overlooks_server_that_was_silent`, `spare_starts_during_purge` and `renamed_cache_fails_every_purge`.
 
 **Cost.** A server with a cache reads one more key with each report.

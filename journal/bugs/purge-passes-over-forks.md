@@ -11,6 +11,6 @@ For a live one outside the scope the purge fails, until a token that covers it h
 
 **Not chosen.** Purging the other scope's fork would let a tenant have another's database rewritten at will. Failing for any such fork would fail for as long as that exists.
 
-**Tests.** `tenants/purge_passes_over_dropped_fork` and `operator/purge_beside_deleted_fork_says_damaged`.
+**Tests.** `tenants/purge_passes_over_dropped_fork` and `erasure/purge_beside_deleted_fork_says_damaged`.
 
 **Cost.** A few reads for each relative that has no name in scope.

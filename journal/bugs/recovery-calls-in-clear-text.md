@@ -11,6 +11,6 @@ no id is sent before the server has proved that. The questions of a server that 
 
 To pin the certificate in the contact was not built. A server that is cut off from the pack store can't renew its contact with its certificate, and that is the very server that must be called.
 
-**Test.** `operator/recovery_calls_in_clear_text`, and `a_recovery_stops_an_old_server_that_wants_tls_and_is_cut_off_from_the_pack_store`.
+**Test.** `backups/recovery_calls_in_clear_text`, and `a_recovery_stops_an_old_server_that_wants_tls_and_is_cut_off_from_the_pack_store`.
 
 **Cost.** A handshake and one more round trip for each call. 5645dc8 still calls, and is called, in clear text.

@@ -8,6 +8,6 @@
 
 **Fix.** On an operator's word, a server whose home is sound compares every group with its stamps, and stamps those that are behind. It does so only where its own claim stands, so a copy beside a running original gains nothing.
 
-**Test.** `operator/recovery_leaves_second_group_behind_stamp`.
+**Test.** `backups/recovery_leaves_second_group_behind_stamp`.
 
 **Cost.** A recovery reads two keys and one listing for each group as it takes or renews its lock, and waits 2 s for a group that is down.

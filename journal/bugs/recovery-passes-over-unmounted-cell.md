@@ -8,6 +8,6 @@
 
 **Fix.** The first cell has a reminder, under `cells/`, of each group whose cell is another, and each of those has one of the first. A group takes no cell that has no mark of it while a reminder exists. A search of the whole store fails unless each group finds its mark. Only `--new-pack-store` takes such a cell, since a group that was lost can't tell whether a backup covers it.
 
-**Test.** `tests/known-bugs/operator/recovery_passes_over_unmounted_cell`.
+**Test.** `tests/scenarios/backups/recovery_passes_over_unmounted_cell`.
 
 **Cost.** A cell gets its first mark only while the first cell answers, and the first only while all do. A store has no reminders until a server of this release has used it.

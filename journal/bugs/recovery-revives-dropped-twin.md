@@ -10,6 +10,6 @@
 
 An independent tester found a case that this missed: twins with the same last write, of which the dropped one had been through a recovery. The same rule now picks between those (`recovered_region_revives_dropped_database`).
 
-**Test.** `recovery_revives_database_dropped_in_new_region`, `old_backup_revives_dropped_database` and `recovery_says_promoted_copy_lacks_commits`, in `tests/known-bugs/regions`.
+**Test.** `recovery_revives_database_dropped_in_new_region`, `old_backup_revives_dropped_database` and `recovery_says_promoted_copy_lacks_commits`, in `tests/scenarios/regions`.
 
 **Cost.** Those cases need `--history`. A dry run folds nothing, and so may still say that a copy lacks commits.

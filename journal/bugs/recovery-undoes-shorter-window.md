@@ -8,6 +8,6 @@
 
 **Fix.** The manifest remembers it, and its owner goes back to it when the long one has run out, unless another has been set. `recover` says so.
 
-**Test.** `tests/known-bugs/operator/recovery_undoes_shorter_window`.
+**Test.** `tests/scenarios/backups/recovery_undoes_shorter_window`.
 
 **Cost.** An owner of 5645dc8, a fork and a promoted copy keep the long window.

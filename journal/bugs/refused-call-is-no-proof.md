@@ -8,6 +8,6 @@
 
 **Fix.** A refusal counts only under the same boot and network namespace as the old server's, where the kernel can be asked: nobody has the abstract socket that each run now holds, and nothing listens at the address. Anything else needs the operator's word, and so does a call that could not be made.
 
-**Test.** `tests/known-bugs/operator/recovery_takes_firewall_for_death`.
+**Test.** `tests/scenarios/backups/recovery_takes_firewall_for_death`.
 
 **Cost.** A script that recovers on other machines than the old cluster's, or while a cell is down, must give `--yes`.

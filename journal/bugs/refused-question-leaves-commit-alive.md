@@ -15,6 +15,6 @@ and the trials of failed requests then never came to an unknown outcome.
 
 We had guessed that a server which refuses the question would refuse the commit too. But the commit travels over the old link, which keeps its grant.
 
-**Test.** `outcomes/refused_question_leaves_commit_alive`, which fails without the fix.
+**Test.** `transactions/refused_question_leaves_commit_alive`, which fails without the fix.
 
 **Cost.** After a final refusal the error takes about twice `PAGEFOLD_TIMEOUT`, 41 s by default. That holds even if the database has been dropped, since a drop can be undone.

@@ -8,6 +8,6 @@
 
 **Fix.** A server stores the tombstone again before it mends such a pack. Expired drops are ended before any adoption.
 
-**Test.** `release_fails_for_ever` and `release_waits_for_expired_fork`, in `tests/known-bugs/backups`.
+**Test.** `release_fails_for_ever` and `release_waits_for_expired_fork`, in `tests/scenarios/backups`.
 
 **Cost.** One more listing for each pack that is mended.

@@ -8,6 +8,6 @@
 
 **Fix.** Every group's folder is searched.
 
-**Test.** `tests/known-bugs/operator/release_misses_packs_after_retirement`.
+**Test.** `tests/scenarios/backups/release_misses_packs_after_retirement`.
 
 **Cost.** A listing for each group, in place of each cell, for every id that is released.

@@ -8,6 +8,6 @@
 
 **Fix.** All that is kept is put back. A user with no row stays as loaded, and its relations are read again.
 
-**Test.** `repeats/repeat_keeps_change_to_related_user` and `repeats/view_of_deleted_user_raises`.
+**Test.** `packages/repeat_keeps_change_to_related_user` and `packages/view_of_deleted_user_raises`.
 
 **Cost.** A copy of each loaded relation's fields, for a repeatable view.

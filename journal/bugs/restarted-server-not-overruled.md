@@ -19,4 +19,4 @@ ahead keeps history longer, by up to a window for each owner, and a drop in it i
 
 **What is left.** A server that starts before two others have reported goes by its own clock until its next heartbeat after they have. That is `backups/read_in_glitch_drags_commits`.
 An independent tester of the fix found that one wrong clock is enough for that cost: after a power cut, dead servers' reports bear out a machine that boots with the date at which it stopped
-(`backups/dead_reports_overrule_right_date`). No cure was tried. The fix stays, since that ends within a minute, and the old bug misdated all later commits.
+(`clocks/dead_reports_overrule_right_date`). No cure was tried. The fix stays, since that ends within a minute, and the old bug misdated all later commits.

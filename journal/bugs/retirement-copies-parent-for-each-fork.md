@@ -7,8 +7,8 @@
 **Cause.** Each database was moved by itself, and a move copies shared layers too, and checks all that it copies.
 
 **Fix.** A database that shares packs only sends its new layers to the successor. Its old ones are left to the last step, which copies each object once under its own name. So are a damaged database's, with a
-warning, and those that a database in a third cell has left behind. That step first checks the successor's room (`operator/retirement_fills_successor`).
+warning, and those that a database in a third cell has left behind. That step first checks the successor's room (`cells/retirement_fills_successor`).
 
-**Tests.** `operator/retirement_copies_parent_for_each_fork` and `operator/missing_pack_stops_retirement`.
+**Tests.** `cells/retirement_copies_parent_for_each_fork` and `cells/missing_pack_stops_retirement`.
 
 **Cost.** Until the restarts, `info` shows those packs in the old cell, and `move --cell` to the successor leaves them there too.

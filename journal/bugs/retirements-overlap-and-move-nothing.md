@@ -15,10 +15,10 @@
 **Not chosen.** Putting in the successor first would only move the signpost's loss to `--cancel`.
 
 **Left.** The pack store has no fence. A server that is paused for over 22 s while it copies can still finish up to 8 puts after a cancel
-(`operator/late_copy_outlives_cancel`). No wait is long enough for every such put, so a cure has to sweep the former successor later. That was not tried.
+(`cells/late_copy_outlives_cancel`). No wait is long enough for every such put, so a cure has to sweep the former successor later. That was not tried.
 Servers of 5645dc8 take no lease.
 
-**Tests.** In tests/known-bugs: `operator/copy_of_etcd_cancels_retirement`, `retirement_copies_on_after_cancel`, `two_retirements_of_one_cell_succeed`,
+**Tests.** In tests/scenarios: `cells/copy_of_etcd_cancels_retirement`, `retirement_copies_on_after_cancel`, `two_retirements_of_one_cell_succeed`,
 `retirement_moves_no_database`, `long_retirement_times_out`, `retirement_loses_signpost` and `overtaken_move_blames_room`, and `replicas/refused_move_stops_purge`.
 
 **Cost.** Each step needs the first etcd group. After one was interrupted the next waits 12 s, or 22 s if its server died. Retirements of different cells take turns.

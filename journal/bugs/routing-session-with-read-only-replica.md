@@ -8,4 +8,4 @@
 
 **Fix.** It begins on the bind that a flush would get. A `get_bind` that names its leader only for certain mappers still begins on its default.
 
-**Test.** `repeats/routing_session_with_read_only_replica_is_busy`.
+**Test.** `packages/routing_session_with_read_only_replica_is_busy`.

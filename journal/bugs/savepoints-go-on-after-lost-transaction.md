@@ -11,6 +11,6 @@ The `SAVEPOINT` after that began a new transaction. The package missed it too, s
 The first form looked only for `ROLLBACK TO`, and missed a holder that has lost its lock, where the `SAVEPOINT` itself is busy.
 It also left out transactions that began with `SAVEPOINT` or unheard. [A later fix](empty-transaction-ends-at-wrong-time.md) took those in.
 
-**Test.** `repeats/pdo_confirms_transaction_lost_in_outage`, `function_is_confirmed_after_lost_savepoint`, `unchanged_session_confirms_lost_order`, `bare_loop_confirms_lost_items`, and the two cases `no_later_savepoint_commits_…`. Each fails without the fix.
+**Test.** `programs/pdo_confirms_transaction_lost_in_outage`, `function_is_confirmed_after_lost_savepoint`, `unchanged_session_confirms_lost_order`, `bare_loop_confirms_lost_items`, and the two cases `no_later_savepoint_commits_…`. Each fails without the fix.
 
 **Cost.** A program that goes on after such a `ROLLBACK TO` has every statement fail until it ends its transaction.

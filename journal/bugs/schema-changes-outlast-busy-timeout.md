@@ -12,7 +12,7 @@ The tries are counted by the trace callback, so a connection that stays unheard 
 
 **Still open** there: `client/unheard_write_gives_schema_error`, which is expected to fail, prints how long its write took. No other way to count the tries was tried.
 
-**Still open** too where the handler really sleeps, as in a database that is attached to `:memory:` (`client/attached_write_outwaits_timeout`, which is expected to fail). With a timeout of 2 s a write waited 11 s.
+**Still open** too where the handler really sleeps, as in a database that is attached to `:memory:` (`transactions/attached_write_outwaits_timeout`, which is expected to fail). With a timeout of 2 s a write waited 11 s.
 Such a handler tells its limit only by sleeping through it. Asking it for the time so far at every try [starved the write](write-beside-migration-starves.md), which is worse.
 
 **Test.** `the_tries_of_a_write_that_keeps_finding_a_new_schema_share_one_busy_timeout` and `a_try_that_goes_at_once_gets_no_new_busy_timeout`.

@@ -10,4 +10,4 @@
 A function that writes its audit row to the same database would then always be busy, and Python can't tell which database an effect was in. Threads that it has already started would also wait for that lock.
 To compare `data_version` before the commit leaves a gap until the commit, unless it takes the lock too. Neither was put in the packages.
 
-**Test.** `repeats/replica_read_is_unchecked_without_lock`, which is expected to fail.
+**Test.** `packages/replica_read_is_unchecked_without_lock`, which is expected to fail.

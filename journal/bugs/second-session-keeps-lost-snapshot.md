@@ -9,6 +9,6 @@
 **Fix.** The dialect ends a transaction that an earlier call of the same function began and that has only read, and begins another.
 One from before the function stays, since its owner may yet write what it has computed from those reads.
 
-**Test.** `repeats/second_session_keeps_lost_calls_snapshot`.
+**Test.** `packages/second_session_keeps_lost_calls_snapshot`.
 
-**Still open.** A second independent test found that the old rows survive into the next `transaction` call, in the session's objects, under a `BEGIN` listener and after a savepoint: `repeats/second_session_still_reads_old_snapshot`. No fix was tried for those.
+**Still open.** A second independent test found that the old rows survive into the next `transaction` call, in the session's objects, under a `BEGIN` listener and after a savepoint: `packages/second_session_still_reads_old_snapshot`. No fix was tried for those.

@@ -12,6 +12,6 @@ as it is by a busy error on a local file. If a commit fails after another has sa
 
 To take the other lock only at the first write was turned down: after a read that is busy more often than the commit was.
 
-**Test.** `repeats/session_with_two_binds_is_half_saved`, and `TwoBinds` in `python/outcomes.py`. The routing load now saves all 120, in each of eight settings.
+**Test.** `packages/session_with_two_binds_is_half_saved`, and `TwoBinds` in `python/outcomes.py`. The routing load now saves all 120, in each of eight settings.
 
 **Cost.** A function that only reads a second database takes turns there too. Two that come to the same two databases in opposite orders wait for a busy timeout.

@@ -11,10 +11,10 @@
 To lower the limit alone would be unsafe: reports that etcd holds up make a right clock look ahead, and to overrule that would misdate commits.
 So a clock is first only suspected. Its server reads the reports every 50 ms, and gives in once every comparison for 10 s has gone against it, or for 6 s after a step.
 
-An independent tester broke the first form twice. It overruled a small step at once, and so misdated commits when all machines stepped together (`machines/common_step_is_overruled`).
-And two clocks of four that were ahead counted as a majority (`machines/tie_overrules_right_clocks`).
+An independent tester broke the first form twice. It overruled a small step at once, and so misdated commits when all machines stepped together (`clocks/common_step_is_overruled`).
+And two clocks of four that were ahead counted as a majority (`clocks/tie_overrules_right_clocks`).
 
-**Test.** `machines/slightly_wrong_clock_is_not_overruled`, `machines/clock_wrong_from_start_is_not_overruled` and `reports_that_are_held_up_overrule_no_right_clock`.
+**Test.** `clocks/slightly_wrong_clock_is_not_overruled`, `clocks/clock_wrong_from_start_is_not_overruled` and `reports_that_are_held_up_overrule_no_right_clock`.
 
 **Cost.** Those reads, for up to 15 s in every 30 while a suspicion lasts.
 A time is still only as true as the clock within those 2 s, during a suspicion, and with fewer than three machines.

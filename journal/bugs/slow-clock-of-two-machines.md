@@ -10,4 +10,4 @@
 One commit in between would then refuse all times up to the wrong date, which may be years away, for good. That was judged from the code, and no fix was built.
 A doubt that ends at the next owner's date might do.
 
-**Test.** `machines/slow_clock_of_two_shows_later_commit`, which is expected to fail.
+**Test.** `clocks/slow_clock_of_two_shows_later_commit`, which is expected to fail.

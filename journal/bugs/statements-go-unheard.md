@@ -15,12 +15,12 @@ there, so the statement's name is read and its end is heard. It also sees each b
 A first plan armed it as a statement ended and removed it at the next start, which costs nothing for a row. That would have missed a callback that is set beside an open cursor.
 
 An independent test found a hole in the first form. From 3.41 SQLite also calls the handler as it prepares, just once, which left the interval endless. We had guessed that to be rare,
-and any subquery does it. The interval now changes only inside a step (`loops/prepare_disarms_tripwire`).
+and any subquery does it. The interval now changes only inside a step (`transactions/prepare_disarms_tripwire`).
 
-An application with a progress handler of its own stayed unheard (`loops/unheard_beside_progress_handler`). A connection that has no authorizer now gets ours, which does the same as a statement is prepared.
+An application with a progress handler of its own stayed unheard (`transactions/unheard_beside_progress_handler`). A connection that has no authorizer now gets ours, which does the same as a statement is prepared.
 It is set only as a file is opened. At other times SQLite may have put the application's aside, and we would overwrite its context. The snapshot's test below now removes that hook too.
 
-**Still open** if the application has taken both hooks, or `PAGEFOLD_SQLITE_INTERNALS` is `off` (`loops/unheard_with_no_hook_left`). With the progress handler alone, a write to a temporary R-tree that was prepared earlier is unheard too.
+**Still open** if the application has taken both hooks, or `PAGEFOLD_SQLITE_INTERNALS` is `off` (`transactions/unheard_with_no_hook_left`). With the progress handler alone, a write to a temporary R-tree that was prepared earlier is unheard too.
 SQLite has no hook that can't be replaced, and relaying more of them would not help, since all can be set with no statement in between.
 
 What is left is to refuse writes in a transaction whose name is unknown. A prototype did, and the script passed. But Python finalizes its own `BEGIN`, so in plain mode
@@ -28,7 +28,7 @@ What is left is to refuse writes in a transaction whose name is unknown. A proto
 
 `client/retraced_returning_holds_up_writers` stays as well: that statement has its snapshot before the handler is called, too late for a dry run.
 
-**Test.** `client/finalized_begin_loses_name`, `unheard_exclusive_mode_keeps_header`, `unheard_rollback_keeps_snapshot`, `reset_counts_hide_blob`, `loops/plain_begin_inherits_name` and
+**Test.** `transactions/finalized_begin_loses_name`, `unheard_exclusive_mode_keeps_header`, `unheard_rollback_keeps_snapshot`, `reset_counts_hide_blob`, `transactions/plain_begin_inherits_name` and
 `reader_beside_temporary_r_tree_is_busy`. Each fails without the fix. `a_snapshot_that_is_kept_unseen_gives_no_row_and_lasts_one_statement` now removes the handler, to reach what it tests.
 
 **Cost.** Two short calls for each step. Fetching 10,000 rows in Python took 4.8 to 8.0 ms with it and 4.9 to 8.1 without, in debug builds on a busy machine, so that was too noisy to show it.

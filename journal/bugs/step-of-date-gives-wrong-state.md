@@ -10,7 +10,7 @@ earlier or a later state with no error. So did a copy from a backup that was mad
 **Fix.** [One rule for every step](../doubtful-times.md#one-rule-for-every-step).
 
 **Tests.** `after_any_steps_that_end_at_the_right_date_a_time_is_exact_or_refused` and the two after it, `replicas/small_clock_step_gives_wrong_state`,
-`backups/unseen_wrong_date_gives_old_state` and `backups/copy_answers_by_wrong_date`.
+`clocks/unseen_wrong_date_gives_old_state` and `clocks/copy_answers_by_wrong_date`.
 
 Two checks asked for the wrong answer, and now ask for the refusal or accept it: `a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_present`,
 and the fault check after `AllServers:ClockBack`. Two tests that let a step of the date stand for an outage now have a reboot too.

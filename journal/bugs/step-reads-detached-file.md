@@ -8,6 +8,6 @@
 
 **Fix.** After such a `DETACH`, each statement's program is listed, and it is refused if that opens the file. A used name still can't be attached again: SQLite has no way to rename one.
 
-**Test.** `tests/known-bugs/tenants/step_reads_detached_file.py`, which failed before.
+**Test.** `tests/scenarios/tenants/step_reads_detached_file.py`, which failed before.
 
 **Cost.** Those statements are prepared twice.

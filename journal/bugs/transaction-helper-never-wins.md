@@ -9,7 +9,7 @@
 **Fix.** The reason is read without the `row_factory`, and decoded. If that fails, the error goes without its note.
 The first fix, e08ff471, raised `TypeError` on a pool's or a tracer's wrapper of a connection. An independent tester of that fix found it.
 
-**The cursor:** `programs/open_cursor_keeps_repeat_losing`. Beginning with a plain `BEGIN` or `BEGIN EXCLUSIVE` was tried, and joins the same snapshot.
+**The cursor:** `packages/open_cursor_keeps_repeat_losing`. Beginning with a plain `BEGIN` or `BEGIN EXCLUSIVE` was tried, and joins the same snapshot.
 Python can't list a connection's cursors, and to reset them all would cut short, in silence, a loop round the helper.
 50c4d74c ended those that the function could reach, and removed the script. That cure was lost unnoticed when [functions came to run once](../functions-run-once.md), and running the removed scripts again showed it.
 Now the heap is searched after the third, fourth and fifth loss, and a cursor that each of those calls has begun anew is ended. The script declares its function repeatable, and is back.

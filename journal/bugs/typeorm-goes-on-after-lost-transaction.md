@@ -8,6 +8,6 @@
 
 **Fix.** The package opens an empty transaction with the same savepoints, and refuses writes and commits in it. TypeORM's rollbacks then work, and send their events. To reset its count instead would have lost those.
 
-**Test.** `typeorm_confirms_transaction_lost_in_outage`, `typeorm_confirms_writes_of_stuck_transaction` and `typeorm_stays_busy_after_outage` in `tests/known-bugs/repeats`, and a case of `outcomes.js`.
+**Test.** `typeorm_confirms_transaction_lost_in_outage`, `typeorm_confirms_writes_of_stuck_transaction` and `typeorm_stays_busy_after_outage` in `tests/scenarios/packages`, and a case of `outcomes.js`.
 
 **Cost.** Others' writes on the connection are busy until TypeORM has rolled back.

@@ -8,6 +8,6 @@
 
 **Fix.** Those that were called from the same transaction wait for the same thing, so only the first is asked. The line has one timer, which still asks all. They now take 1.8 s.
 
-**Test.** `repeats/typeorm_line_takes_quadratic_time`.
+**Test.** `packages/typeorm_line_takes_quadratic_time`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 `enterWith` alone was turned down: it also marks the caller's siblings in a `Promise.all`. So the context goes only to the code that awaits the start.
 A runner that has no level left no longer rolls back another's.
 
-**Test.** `repeats/typeorm_overlap_loses_confirmed_commit`, and two cases of `outcomes.js`.
+**Test.** `packages/typeorm_overlap_loses_confirmed_commit`, and two cases of `outcomes.js`.
 
 **Cost.** A process's transactions take turns. One that awaits a transaction outside its context, as of a queue's job, gets that one's busy error after 10 s.
 So does `dataSource.transaction` beside a runner that a helper function has started and returned. A lone write or a `save` still joins whatever is open, as on a local file.

@@ -11,7 +11,7 @@ To refuse the start was not tried: the package can't tell a late item from a pro
 
 **Cost.** A late item's `save` begins its own transaction and is saved, as on a local file. Something of the failed transaction is saved in 762 of the shapes, against 520 before this fix and 773 before either.
 
-**Test.** `repeats/typeorm_refused_save_undoes_failure_log` and `repeats/typeorm_reused_runner_refuses_writes`.
+**Test.** `packages/typeorm_refused_save_undoes_failure_log` and `packages/typeorm_reused_runner_refuses_writes`.
 
 **Still open.** The same sweeps, run for this fix, showed three more, all in `repeats`. No fix was tried.
 

@@ -19,7 +19,7 @@ none. A `ROLLBACK TO` is given its savepoint too, in a transaction that can't co
 The first version of this let a stray `ROLLBACK` undo an open `INSERT … RETURNING`. None is opened beside a write
 (`a_stray_rollback_after_a_failure_undoes_no_row_that_is_out`).
 
-Still open [in Node](rollback-succeeds-after-saved-write.md): that `ROLLBACK` succeeds even if a write has committed by itself since the failure (`programs/late_rollback_undoes_nothing`). The write may be
+Still open [in Node](rollback-succeeds-after-saved-write.md): that `ROLLBACK` succeeds even if a write has committed by itself since the failure (`packages/late_rollback_undoes_nothing`). The write may be
 another request's on the same connection, so failing the `ROLLBACK` would bring this worse bug back. TypeORM makes the very same calls. Nor can the write be refused:
 up to there they are also the calls of Knex, which never rolls back, and whose connection would then be dead for good.
 

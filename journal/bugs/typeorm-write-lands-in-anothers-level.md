@@ -1,6 +1,6 @@
 # A TypeORM write was rolled back with a transaction that was not its own
 
-**Found by** an independent test of the packages. Each script is in `tests/known-bugs/repeats`.
+**Found by** an independent test of the packages. Each script is in `tests/scenarios/packages`.
 
 | script | how it showed, and the cause | fix |
 | --- | --- | --- |

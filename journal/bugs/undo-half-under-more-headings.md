@@ -8,6 +8,6 @@
 
 **Fix.** Numbers and more words count as adding nothing, and a file's name is a heading. This is still a list: SQL alone can't show that its author meant a half not to run, so that known issue stays.
 
-**Test.** `tests/known-bugs/tenants/undo_half_runs_under_english_heading.py` and `tests/known-bugs/tenants/two_steps_with_one_number_are_run.py`, which failed before.
+**Test.** `tests/scenarios/tenants/undo_half_runs_under_english_heading.py` and `tests/scenarios/tenants/two_steps_with_one_number_are_run.py`, which failed before.
 
 **Cost.** More comments are refused.

@@ -9,6 +9,6 @@ and Python's `commit()` found nothing to do.
 
 **Fix.** The probe runs when a read fails beside such a write.
 
-**Test.** `client/unheard_reset_gives_up_in_outage`, which fails without the fix.
+**Test.** `transactions/unheard_reset_gives_up_in_outage`, which fails without the fix.
 
 **Cost.** That reset waits, as the manual says.

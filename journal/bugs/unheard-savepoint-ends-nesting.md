@@ -8,4 +8,4 @@
 
 **Fix to try.** In `keep_stand_in`, call `Nesting::forget` if a `RELEASE` that passed for the outermost has left the file writing, in an open transaction that has not failed. That was written, and left out because it was not tested.
 
-**Test.** `repeats/unheard_savepoint_confirms_lost_order`.
+**Test.** `programs/unheard_savepoint_confirms_lost_order`.

@@ -20,6 +20,6 @@ A limit that counts from the link's first exchange would need no message. But tw
 **Not covered.** A refusal of the question ended the asking before the limit, [until a later fix](refused-question-leaves-commit-alive.md).
 Servers and extensions before protocol 6. A server whose monotonic clock stands still, as in a suspended machine. The wait for a commit that the store has yet to settle has no test of its own.
 
-**Test.** `outcomes/look_beside_cursor_misses_commit`, `look_with_other_token_misses_commit` and `held_commit_lands_after_look`. Each fails without the fix.
+**Test.** `transactions/look_beside_cursor_misses_commit`, `look_with_other_token_misses_commit` and `held_commit_lands_after_look`. Each fails without the fix.
 
 **Cost.** About 20 bytes and three readings of the clock for a commit. One that waits in line for over 40 s, by default, is sent twice. Reads stop while a write to the commit store hangs for that long.

@@ -16,7 +16,7 @@ So another server takes its databases over, and with a lone server they wait. A 
 | Counting every failed read | A full table of descriptors would shut everybody out. So a file whose inode, size and change time are as at the last good read counts as read. With the limit at 3 for 14 s, nothing was lost. |
 | Keeping the connections open | Their clients would wait and go on, unaware that their locks and pins had gone. |
 
-**Tests.** `operator/server_without_keyring_takes_revoked_token` and `a_server_that_cannot_read_its_keyring_takes_no_token_until_it_can`, which both failed before, and `a_keyring_that_is_missing_for_a_moment_costs_no_connection`.
+**Tests.** `servers/server_without_keyring_takes_revoked_token` and `a_server_that_cannot_read_its_keyring_takes_no_token_until_it_can`, which both failed before, and `a_keyring_that_is_missing_for_a_moment_costs_no_connection`.
 
 **Cost.** A slip in the keyring that is copied to every machine stops the cluster until it is mended. A revoked token has up to 11 s more on such a server.
 

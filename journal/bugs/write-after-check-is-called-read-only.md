@@ -8,6 +8,6 @@
 
 **Fix.** Only that statement fails, and the next write asks again. That takes full mode. In plain mode the transaction still fails, as the manual says of any write that is busy halfway.
 
-**Test.** `outcomes/write_after_check_is_called_read_only`, which fails without the fix.
+**Test.** `transactions/write_after_check_is_called_read_only`, which fails without the fix.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 In PHP, and for TypeORM's `BEGIN TRANSACTION` in Node, lone writes are refused until the `ROLLBACK` or the next `BEGIN`. For any other the write is saved and the `ROLLBACK` fails, as on a local file.
 The Node package no longer keeps that account itself.
 
-**Test.** `programs/late_rollback_undoes_nothing`, `pdo_saves_no_write_before_its_late_rollback_and_then_goes_on`, and the tests of TypeORM, which had expected that write to be saved.
+**Test.** `packages/late_rollback_undoes_nothing`, `pdo_saves_no_write_before_its_late_rollback_and_then_goes_on`, and the tests of TypeORM, which had expected that write to be saved.
 
 **Cost.** Such a program that never rolls back gets `SQLITE_ABORT` for its lone writes until it next begins.

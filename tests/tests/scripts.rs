@@ -1,9 +1,8 @@
-//! Makes a test of each Python script under tests/known-bugs, as it finds them when it runs.
+//! Makes a test of each Python script under tests/known-bugs and tests/scenarios, as it finds them when it runs.
 //!
 //! A script exits with 1 while its bug shows, with 0 once the behaviour is right, and with 2 if it could not reach its
-//! fault. The script of an open bug must show it, unless `races.txt` lists it. One that `fixed.txt` lists must pass.
+//! fault. The script of an open bug must show it, unless `races.txt` lists it. A scenario must pass.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::{env, fs};
@@ -47,11 +46,6 @@ fn main() -> ExitCode {
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit_code()
 }
 
-fn list(file: &str) -> BTreeSet<String> {
-    let text = fs::read_to_string(repository().join("tests/known-bugs").join(file)).unwrap();
-    text.split_whitespace().map(String::from).collect()
-}
-
 /// The name and path of each script in the folders of `tests/{tree}`.
 fn find(tree: &str) -> impl Iterator<Item = (String, PathBuf)> {
     let tree = repository().join("tests").join(tree);
@@ -64,13 +58,14 @@ fn find(tree: &str) -> impl Iterator<Item = (String, PathBuf)> {
 }
 
 fn scripts() -> Vec<Script> {
-    let (fixed, races) = (list("fixed.txt"), list("races.txt"));
-    let expected = |name: &String| match (fixed.contains(name), races.contains(name)) {
-        (true, _) => Expected::Passes,
-        (false, true) => Expected::MayShow,
-        (false, false) => Expected::Shows,
-    };
-    find("known-bugs").map(|(name, path)| Script { expected: expected(&name), name, path }).collect()
+    let races = fs::read_to_string(repository().join("tests/known-bugs/races.txt")).unwrap();
+    let open = find("known-bugs").map(|(name, path)| {
+        let expected =
+            if races.lines().any(|race| race == name) { Expected::MayShow } else { Expected::Shows };
+        Script { path, name, expected }
+    });
+    let scenarios = find("scenarios").map(|(name, path)| Script { path, name, expected: Expected::Passes });
+    open.chain(scenarios).collect()
 }
 
 fn check_known_issues() {
@@ -84,9 +79,6 @@ fn check_known_issues() {
     assert!(left_out.is_empty(), "docs/known-issues.md leaves out {left_out:?}");
     let stale = names(&|script| script.expected == Expected::Passes && is_listed(script));
     assert!(stale.is_empty(), "docs/known-issues.md still has {stale:?}");
-    let mut missing = list("fixed.txt");
-    missing.retain(|name| scripts.iter().all(|script| script.name != *name));
-    assert!(missing.is_empty(), "fixed.txt names scripts that are missing: {missing:?}");
 }
 
 impl Script {

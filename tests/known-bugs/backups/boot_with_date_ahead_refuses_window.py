@@ -4,7 +4,10 @@ window is three minutes. The control boots with the right date. Nothing is delet
 Cause: across a boot, the step looks like downtime. See journal/bugs/restart-ahead-refuses-window.md.
 """
 
-from lib import add_rows, ask, give_up, must, reboot, server, stop, verdict, wrong_clock
+from rig.backups import add_rows, ask, must, server
+from rig.clocks import reboot, wrong_clock
+from rig.processes import kill as stop
+from rig.script import give_up, verdict
 
 library, set_offset = wrong_clock()
 

@@ -4,7 +4,10 @@ recovered from that very run, once the date has come, gives an old state for the
 
 Cause: the backup has the same bytes as one of a server that was really down for a year (journal/doubtful-times.md)."""
 
-from lib import TMP, add_rows, ask, moment, must, reboot, server, verdict, wrong_clock
+from rig.backups import add_rows, ask, must, server
+from rig.clocks import now as moment
+from rig.clocks import reboot, wrong_clock
+from rig.script import TMP, verdict
 
 YEAR = 365 * 86400
 library, set_offset = wrong_clock()

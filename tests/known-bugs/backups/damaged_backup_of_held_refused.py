@@ -7,7 +7,9 @@ and says to recover without --from. The backup's copy can then be had beside the
 Cause: a server takes layers that are not copies of its own only if they are whole (`Run::agrees` in history/src/checkpoint/compare.rs), since
 whoever hands them in could have damaged them."""
 import json, os, shutil, time
-from lib import *
+from rig.backups import add_rows, ask, must, packs, run, server, show
+from rig.processes import kill as stop
+from rig.script import TMP, give_up, verdict
 
 old = server('data')
 add_rows('shop', 1, size=300000)

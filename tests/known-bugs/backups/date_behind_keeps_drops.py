@@ -6,7 +6,11 @@ The control's date was always right. A very first start in 1970 does the same, b
 
 Cause: a start takes the tally of time back to the date (`unless_ahead` in history/src/clock.rs), since it may be the tally that is wrong."""
 import time
-from lib import *
+from rig.backups import add_rows, must, server
+from rig.clocks import wrong_clock
+from rig.processes import kill as stop
+from rig.programs import use
+from rig.script import give_up, verdict
 
 library, set_offset = wrong_clock()
 set_offset(0)

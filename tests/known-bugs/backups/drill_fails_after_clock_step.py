@@ -6,7 +6,9 @@ The date steps 10 minutes forward, as after its virtual machine was paused, and 
 
 Cause: so that a wrong date drags no later commit along, a loan to a backup ends at `steady_date` (history/src/time.rs), which leaves out
 a step until the database has a commit, a read by time or a new owner."""
-from lib import *
+from rig.backups import add_rows, add_rows_by, must, server, show
+from rig.clocks import now as moment, wrong_clock
+from rig.script import TMP, verdict
 
 library, set_offset = wrong_clock()
 set_offset(-600)

@@ -8,7 +8,13 @@ import os
 import subprocess
 import time
 
-from lib import BIN, TMP, add_rows, ask, children, etcd, free_port, give_up, moment, show, stop, verdict, wrong_clock
+from rig.backups import add_rows, ask, etcd, show
+from rig.clocks import now as moment
+from rig.clocks import wrong_clock
+from rig.processes import children
+from rig.processes import kill as stop
+from rig.programs import free_port
+from rig.script import BIN, TMP, give_up, verdict
 
 library, set_offset = wrong_clock()
 group, port = etcd('etcd'), free_port()

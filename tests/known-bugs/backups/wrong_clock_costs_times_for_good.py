@@ -6,7 +6,11 @@ Cause: nothing records when the misdated commit was really made. See journal/dou
 
 import time
 
-from lib import add_rows, ask, give_up, moment, must, server, stop, verdict, wrong_clock
+from rig.backups import add_rows, ask, must, server
+from rig.clocks import now as moment
+from rig.clocks import wrong_clock
+from rig.processes import kill as stop
+from rig.script import give_up, verdict
 
 library, set_offset = wrong_clock()
 

@@ -7,7 +7,9 @@ with it on, and the extension turns that event on.
 import os
 import signal
 
-from lib import TMP, C, Db, P, S, need, serve, use_sqlite, verdict
+from rig.c_interface import C, Db, P, S, use_sqlite
+from rig.programs import serve
+from rig.script import TMP, need, verdict
 
 use_sqlite("SQLITE_WITH_DEBUG")
 serve()

@@ -4,7 +4,9 @@
 Cause: it asserts that a statement which began with the profile event on ends with it on, and the extension turns that event on.
 """
 import os, signal
-from lib import *
+from rig.c_interface import C, Db, P, S, use_sqlite
+from rig.programs import serve
+from rig.script import TMP, need, verdict
 use_sqlite('SQLITE_WITH_DEBUG')
 serve()
 

@@ -5,7 +5,10 @@ The query is busy. The table has loose ids, and the statement has so far always
 been finished before the next one. Nobody conflicts with it.
 Cause: such a statement gets its loose id from a marking row in SQLite's pages, which no other statement may see. So the transaction is failed.
 """
-from lib import *
+from rig.c_interface import Db, ROW
+from rig.connections import attempt, failed, overlap
+from rig.programs import pf, serve
+from rig.script import need, verdict
 
 serve()
 app, other = Db('d'), Db('d')

@@ -8,7 +8,11 @@ The control is stopped for as long, and commits.
 Cause: the question needs a valid token and a database that can be opened, and is answered from the commits since the transaction's snapshot.
 """
 import os, signal, time
-from lib import *
+from rig.c_interface import elsewhere
+from rig.connections import start_python as python
+from rig.processes import kill_tree as kill
+from rig.programs import pf, serve
+from rig.script import TMP, need, verdict
 open(TMP + '/trusted', 'w').write(pf('token', 'keygen', TMP + '/key').stdout)
 token = lambda *more: pf('token', '--key', TMP + '/key', '--database', '*', '--access', 'admin', *more).stdout.strip()
 os.environ['PAGEFOLD_TOKEN'] = token()

@@ -6,7 +6,10 @@ Cause: such a file runs a pragma in the middle of SQLite's calls to it, and only
 """
 import os
 os.environ['PAGEFOLD_SQLITE_INTERNALS'] = 'off'
-from lib import *
+from rig.c_interface import C, Db, S, elsewhere
+from rig.connections import attempt, failed
+from rig.programs import serve
+from rig.script import need, verdict
 
 serve()
 elsewhere('shop', 'CREATE TABLE t(n)')

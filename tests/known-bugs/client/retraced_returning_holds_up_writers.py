@@ -4,7 +4,10 @@
 With many such connections the line outlasts `busy_timeout`, and a writer can be busy time after time. In the control the callback is set once.
 Cause: the first statement after each new callback is validated by pages, and only the exclusive lock can then make sure that a row which has been given is saved.
 """
-from lib import *
+import rig.c_interface  # noqa: F401
+from rig.connections import attempt, connect, failed
+from rig.programs import serve
+from rig.script import need, verdict
 
 serve('--force-rows')
 

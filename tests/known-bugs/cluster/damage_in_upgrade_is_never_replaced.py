@@ -14,7 +14,8 @@ import os
 import shutil
 import sys
 
-from lib import TMP, VOTER, Site, need, sql, verdict, within
+from rig.script import TMP, verdict
+from rig.site import VOTER, Site, need, sql, within
 
 site = Site([dict(VOTER, rack=f"r{n}") for n in range(3)] + [dict(rack="r0", server=True)], packs=True)
 site.power_on()

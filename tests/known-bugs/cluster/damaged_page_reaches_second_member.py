@@ -8,7 +8,9 @@ Nothing is lost. Breaks promise 7 ("A damaged disk counts as an old or empty one
 Cause: a store's pages are checked only before a start (cluster/src/etcd/structure.rs), and etcd sends the file as it is.
 """
 import os, time
-from lib import *
+from rig.processes import sh
+from rig.script import verdict
+from rig.site import Site, VOTER, app, need, pf, sql, within
 import struct
 
 PAGE, LEAF = 4096, 2

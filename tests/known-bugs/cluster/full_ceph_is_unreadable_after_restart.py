@@ -4,7 +4,8 @@
 Ceph is made full by lowering its ratio. With a second argument, `control`, it is not.
 """
 import sys
-from lib import *
+from rig.script import verdict
+from rig.site import Site, VOTER, must, need, sql, within
 
 site = Site([dict(VOTER, server=True, osds=1)] * 3)
 site.power_on()

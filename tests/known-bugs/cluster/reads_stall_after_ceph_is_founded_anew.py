@@ -11,7 +11,9 @@ import json
 import os
 import sys
 
-from lib import BIN, TMP, app, must, need, pf, sh, spawn, sql, verdict
+from rig.processes import sh
+from rig.script import BIN, TMP, verdict
+from rig.site import app, must, need, pf, spawn, sql
 
 sh("ip link set lo up")
 ROWS = "WITH RECURSIVE q(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM q WHERE i < 4000) SELECT randomblob(3000) AS a FROM q"

@@ -11,7 +11,10 @@ import sqlite3
 import threading
 import time
 
-from lib import CONTROL, connect, elsewhere, give_up, move, pf, start_etcd, start_servers, verdict, why
+from rig.by_url import connect, elsewhere, pf
+from rig.connections import why
+from rig.failover import move, start_etcd, start_servers
+from rig.script import CONTROL, give_up, verdict
 
 servers, url = start_servers(start_etcd(), 4)
 elsewhere(url, "shop", "CREATE TABLE orders(id INTEGER PRIMARY KEY, who)"), time.sleep(3)

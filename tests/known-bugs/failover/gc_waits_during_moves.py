@@ -10,7 +10,10 @@ import os
 import subprocess
 import time
 
-from lib import BIN, CONTROL, children, elsewhere, give_up, move, pf, start_etcd, start_servers, verdict
+from rig.by_url import elsewhere, pf
+from rig.failover import move, start_etcd, start_servers
+from rig.processes import children
+from rig.script import BIN, CONTROL, give_up, verdict
 
 servers, url = start_servers(start_etcd(), 2)
 elsewhere(url, "shop", "CREATE TABLE t AS SELECT randomblob(100000)", "DELETE FROM t"), time.sleep(3)

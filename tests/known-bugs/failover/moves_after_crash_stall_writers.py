@@ -10,7 +10,9 @@ Control: the same moves, with no crash before them.
 import threading
 import time
 
-from lib import CONTROL, connect, elsewhere, move, pf, start_etcd, start_servers, verdict
+from rig.by_url import connect, elsewhere, pf
+from rig.failover import move, start_etcd, start_servers
+from rig.script import CONTROL, verdict
 
 servers, url = start_servers(start_etcd(), 3)
 elsewhere(url, "shop", "CREATE TABLE t(a)"), time.sleep(3), move(url, "shop", servers[0]), pf(url, "move", "shop", "--auto")

@@ -14,7 +14,12 @@ import sys
 import time
 from pathlib import Path
 
-from lib import BIN, TMP, children, etcd, need, pf, serve, verdict
+import rig.stores  # noqa: F401
+from rig.etcd import etcd_at as etcd
+from rig.processes import children
+from rig.programs import pf
+from rig.programs import serve_at as serve
+from rig.script import BIN, TMP, need, verdict
 
 FLOOD = """
 import sqlite3, sys, threading

@@ -8,7 +8,10 @@ its trees (`ByLosses` and `TreeEscalation` in crates/sequencer). Their line then
 In the control all go by rows.
 """
 import os, sqlite3, subprocess, sys, time
-from lib import *
+from rig.processes import children
+from rig.programs import serve_at as serve
+from rig.script import BIN, in_thread, need, verdict
+from rig.stores import connect
 import json, random
 
 THREADS, SECONDS = 10, 20

@@ -17,7 +17,11 @@ import sys
 import threading
 import time
 
-from lib import TMP, connect, etcd, in_thread, need, pf, serve, small_s3, verdict, why
+from rig.etcd import etcd_at as etcd
+from rig.programs import pf
+from rig.programs import serve_at as serve
+from rig.script import TMP, in_thread, need, verdict
+from rig.stores import connect, small_s3, why
 
 _, packs = small_s3(7720)
 proxy, is_slow = socket.create_server(("127.0.0.1", 7721)), threading.Event()

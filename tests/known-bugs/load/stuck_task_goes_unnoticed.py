@@ -19,7 +19,10 @@ import sys
 import time
 from pathlib import Path
 
-from lib import BIN, TMP, children, connect, in_thread, need, pf, verdict
+from rig.processes import children
+from rig.programs import pf
+from rig.script import BIN, TMP, in_thread, need, verdict
+from rig.stores import connect
 
 SEIZE, INTERRUPT, DETACH, ALL_CHILDREN = 0x4206, 0x4207, 17, 0x40000000
 words = f"cluster up --servers 1 --data {TMP}/data --packs {TMP}/packs --port 7700".split()

@@ -15,7 +15,12 @@ import sys
 import time
 from pathlib import Path
 
-from lib import BIN, TMP, children, connect, etcd, pf, serve, verdict
+from rig.etcd import etcd_at as etcd
+from rig.processes import children
+from rig.programs import pf
+from rig.programs import serve_at as serve
+from rig.script import BIN, TMP, verdict
+from rig.stores import connect
 
 FLOOD = """
 import sqlite3, sys, time

@@ -5,7 +5,10 @@ Cause: `BEGIN IMMEDIATE` makes page 1 there, and only the start of a `COMMIT` th
 taken to write two databases. Nothing is saved. The control sets the callback before the transaction.
 """
 
-from lib import CONTROL, attempt, connect, failed, serve, verdict
+from rig.connections import attempt, failed
+from rig.lone import connect
+from rig.programs import serve
+from rig.script import CONTROL, verdict
 
 serve()
 db = connect("db")

@@ -4,7 +4,10 @@
 Cause: its file is padded, and the owner renumbers the first batch's new pages. In the control no writers have overlapped.
 """
 
-from lib import CONTROL, attempt, connect, failed, overlap, serve, verdict
+from rig.connections import attempt, failed, overlap
+from rig.lone import connect
+from rig.programs import serve
+from rig.script import CONTROL, verdict
 
 serve()
 db = connect("db")

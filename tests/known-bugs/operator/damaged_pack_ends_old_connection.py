@@ -13,7 +13,9 @@ import shutil
 import sqlite3
 from pathlib import Path
 
-from lib import CONTROL, TMP, connect, give_up, must, rows, serve, stop, verdict, write
+from rig.by_url import connect, must, rows, serve, write
+from rig.processes import stop
+from rig.script import CONTROL, TMP, give_up, verdict
 
 PACKS = Path(TMP, "packs")
 server = serve("data", "127.0.0.1:0", "--packs", PACKS)

@@ -10,7 +10,11 @@ Control: the second server stays up.
 import os
 import time
 
-from lib import CONTROL, TMP, elsewhere, etcd, free_address, kill_tree, serve, verdict, write
+from rig.by_url import elsewhere, serve, write
+from rig.etcd import etcd
+from rig.processes import kill_tree
+from rig.programs import free_address
+from rig.script import CONTROL, TMP, verdict
 
 PACKS = TMP + "/packs"
 STORES = "--packs", PACKS, "--etcd", etcd("etcd").url

@@ -16,7 +16,10 @@ import sys
 import time
 from pathlib import Path
 
-from lib import BIN, CONTROL, TMP, children, elsewhere, etcd, give_up, must, serve, verdict, write
+from rig.by_url import elsewhere, must, serve, write
+from rig.etcd import etcd
+from rig.processes import children
+from rig.script import BIN, CONTROL, TMP, give_up, verdict
 
 FLOOD = """
 import sqlite3, sys, threading

@@ -10,7 +10,8 @@ Control: the transaction is a plain `BEGIN` that has read.
 import subprocess
 import time
 
-from lib import CONTROL, connect, must, serve, spawn, verdict, write
+from rig.by_url import connect, must, serve, spawn, write
+from rig.script import CONTROL, verdict
 
 url = serve("data").url
 write(

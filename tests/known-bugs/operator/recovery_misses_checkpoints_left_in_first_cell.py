@@ -10,7 +10,10 @@ Control: the new group shares the first cell.
 import os
 import time
 
-from lib import CONTROL, TMP, elsewhere, etcd, kill_tree, must, say, serve, stop, verdict, write
+from rig.by_url import elsewhere, must, say, serve, write
+from rig.etcd import etcd
+from rig.processes import kill_tree, stop
+from rig.script import CONTROL, TMP, verdict
 
 cells = [f"{TMP}/cell{n}" for n in range(2)]
 

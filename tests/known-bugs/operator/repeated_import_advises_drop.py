@@ -9,7 +9,8 @@ import os
 import sqlite3
 import time
 
-from lib import CONTROL, TMP, must, say, serve, verdict, write
+from rig.by_url import must, say, serve, write
+from rig.script import CONTROL, TMP, verdict
 
 url = serve("server").url
 os.mkdir(TMP + "/files"), sqlite3.connect(TMP + "/files/ann.db").executescript("CREATE TABLE t(x)")

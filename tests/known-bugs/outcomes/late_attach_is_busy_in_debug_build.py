@@ -9,7 +9,10 @@ import os
 import sqlite3
 import sys
 
-from lib import CONTROL, TMP, attempt, clean, connect, failed, overlap, serve, verdict
+from rig.connections import attempt, failed, overlap
+from rig.lone import connect
+from rig.programs import serve
+from rig.script import CONTROL, TMP, clean, verdict
 
 if os.environ.get("LD_LIBRARY_PATH") != (library := os.environ["SQLITE_WITH_DEBUG"]):
     clean(), os.execve(sys.executable, [sys.executable, *sys.argv], dict(os.environ, LD_LIBRARY_PATH=library))

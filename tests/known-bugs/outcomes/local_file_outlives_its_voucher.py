@@ -10,7 +10,11 @@ import socket
 import threading
 import time
 
-from lib import CONTROL, TMP, elsewhere, failed, must, need, pf, python, serve, verdict
+from rig.connections import failed
+from rig.lone import elsewhere, python
+from rig.packages import must
+from rig.programs import pf, serve
+from rig.script import CONTROL, TMP, need, verdict
 
 ROW = "an order in two files"
 listener, is_cut, is_over = socket.create_server(("127.0.0.1", 0)), threading.Event(), threading.Event()

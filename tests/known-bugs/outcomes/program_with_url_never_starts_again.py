@@ -10,7 +10,9 @@ import os
 import socket
 import threading
 
-from lib import CONTROL, TMP, need, python, serve, verdict
+from rig.lone import python
+from rig.programs import serve
+from rig.script import CONTROL, TMP, need, verdict
 
 ROW = "an order in two files"
 listener, is_cut, is_over = socket.create_server(("127.0.0.1", 0)), threading.Event(), threading.Event()

@@ -6,7 +6,9 @@ The control is on a local file, where readers share. The manual names the lock, 
 write. Cause: lock_if_listed gives every command's transactions the exclusive lock.
 """
 
-from lib import must, py, shop, verdict
+from rig.applications import py, shop
+from rig.packages import must
+from rig.script import verdict
 
 shop()
 out = must(

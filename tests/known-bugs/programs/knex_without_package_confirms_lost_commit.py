@@ -4,7 +4,10 @@
 The process is frozen until it has lost the lock. The control has the package.
 Cause: Knex catches the error, and gives it only to `trx.executionPromise`.
 """
-from lib import connect, must, need, serve, verdict, with_node_package
+from rig.applications import serve
+from rig.connections import connect
+from rig.packages import must, with_node_package
+from rig.script import need, verdict
 
 PROGRAM = """
     const Database = require("better-sqlite3"), filename = process.argv[2];

@@ -8,7 +8,8 @@ import os
 import subprocess
 import sys
 
-from lib import TMP, need, python, serve, spawn, under_run, verdict
+from rig.applications import python, serve, spawn, under_run
+from rig.script import TMP, need, verdict
 
 server = serve(None)
 program = python("import os; print(flush=True), input(), os.path.exists('ann.db')")

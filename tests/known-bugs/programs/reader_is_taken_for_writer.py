@@ -6,7 +6,8 @@ On a local file in WAL mode (the control) it does not wait.
 Cause: such a transaction waits its turn before it reads, so that its write can't be overtaken. Nothing says beforehand that it won't write.
 """
 import os, time
-from lib import *
+from rig.applications import Shell, failed, serve
+from rig.script import TMP, need, verdict
 
 serve()
 WRITE = 'UPDATE counter SET n = n + 1'

@@ -5,7 +5,9 @@ It gets a busy error, and nothing of it is saved. The control has no second conn
 A second SQLAlchemy session that reads while the first has the lock, and writes after the first has ended, can lose too.
 Cause: a lock belongs to one connection. It is handed on only for a write, and a commit ends it, so it is never handed back.
 """
-from lib import must, need, serve, verdict, with_python_package
+from rig.applications import serve
+from rig.packages import must, with_python_package
+from rig.script import need, verdict
 
 PROGRAM = """
     import contextlib, sqlite3, sys, pagefold, pagefold.sqlalchemy, sqlalchemy

@@ -5,7 +5,9 @@ It gets a busy error, and its write is not saved. That must be on the same conne
 awaited there before the stream began, or else it keeps its turn for its `timeout`. The control's handler writes at once.
 Cause: a statement can't wait for that transaction without stopping the event loop, and to join it could lose the write.
 """
-from lib import must, need, serve, verdict, with_node_package
+from rig.applications import serve
+from rig.packages import must, with_node_package
+from rig.script import need, verdict
 
 PROGRAM = """
     const { load, retry } = require("pagefold"), { setTimeout: sleep } = require("timers/promises"), pause = process.argv[2];

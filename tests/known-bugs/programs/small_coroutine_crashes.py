@@ -6,7 +6,10 @@ Cause: nothing tells where such a stack ends, so the extension lends it none. Th
 
 import sys
 
-from lib import TMP, call, must, serve, under_run, verdict
+from rig.applications import serve, under_run
+from rig.packages import must
+from rig.processes import call
+from rig.script import TMP, verdict
 
 PROGRAM = """
     #include <stdlib.h>

@@ -3,7 +3,9 @@
 
 The control's job is outside `retry`. Cause: the job looks like another request, and so waits for the transaction to end.
 """
-from lib import *
+from rig.applications import serve
+from rig.packages import must, with_node_package
+from rig.script import need, verdict
 
 PROGRAM = '''
     const { load, retry } = require("pagefold"), how = process.argv[2];

@@ -6,7 +6,11 @@ Cause: it closes both ends, so the source takes `follow` for ended, and `follow`
 import subprocess
 import sys
 
-from lib import CONTROL, caught_up, children, elsewhere, follow, free_address, give_up, must, port_of, serve, verdict, write
+from rig.by_url import elsewhere, follow, must, serve, write
+from rig.processes import children
+from rig.programs import free_address, port_of
+from rig.regions import caught_up
+from rig.script import CONTROL, give_up, verdict
 
 TUNNEL = """
 import asyncio, sys

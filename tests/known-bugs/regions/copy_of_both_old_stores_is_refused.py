@@ -7,7 +7,13 @@ moved"."""
 import os
 import time
 
-from lib import TMP, etcd, free_address, make, must, say, serve, stop, stored, verdict
+from rig.by_url import must, say, serve
+from rig.etcd import etcd
+from rig.processes import stop
+from rig.programs import free_address
+from rig.regions import make
+from rig.script import TMP, verdict
+from rig.stored import stored
 
 
 def fill():

@@ -13,7 +13,11 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib import CONTROL, caught_up, elsewhere, follow, free_address, give_up, kill_tree, make, serve, verdict
+from rig.by_url import elsewhere, follow, serve
+from rig.processes import kill_tree
+from rig.programs import free_address
+from rig.regions import caught_up, make
+from rig.script import CONTROL, give_up, verdict
 
 sources, followings = [serve(f"source{it}", free_address()) for it in range(4)], []
 for number, source in enumerate(sources):

@@ -9,7 +9,10 @@ Control: the old cluster has no later backup.
 
 import time
 
-from lib import BACKUP, CONTROL, make, must, say, serve, state, stop, verdict
+from rig.by_url import must, say, serve
+from rig.processes import stop
+from rig.regions import BACKUP, make, state
+from rig.script import CONTROL, verdict
 
 old, new = serve("old"), serve("new")
 for name in "ab":

@@ -7,7 +7,9 @@ original's head is left as it is (recovery/src/region/arrange.rs, `drop_whole`).
 
 import time
 
-from lib import BACKUP, CONTROL, make, must, regions, restored, say, sync, verdict
+from rig.by_url import must, say
+from rig.regions import BACKUP, make, regions, restored, sync
+from rig.script import CONTROL, verdict
 
 source, follower = regions("shop")
 sync(source, follower)

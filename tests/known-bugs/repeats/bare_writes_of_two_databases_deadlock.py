@@ -8,7 +8,10 @@ put off as Knex's are (clients/node/holders.js), since its caller does not await
 
 import json
 
-from lib import MODE, NODE, connect, must, serve, verdict, with_node_package
+from rig.applications import MODE, NODE, serve
+from rig.connections import connect
+from rig.packages import must, with_node_package
+from rig.script import verdict
 
 serve()
 for name in "one", "two":

@@ -6,7 +6,9 @@ driver, so `_locking` has no holder for it, and the second alias begins `yieldin
 The control reads first.
 """
 
-from lib import must, py, shop, verdict
+from rig.applications import py, shop
+from rig.packages import must
+from rig.script import verdict
 
 shop()
 PROGRAM = """

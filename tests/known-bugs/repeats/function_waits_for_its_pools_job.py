@@ -4,7 +4,9 @@
 Cause: only new threads and the jobs of a `ThreadPoolExecutor` are known to work for it. The control uses such an executor.
 """
 
-from lib import must, py, shop, verdict
+from rig.applications import py, shop
+from rig.packages import must
+from rig.script import verdict
 
 shop()
 outcome = must(

@@ -4,7 +4,9 @@
 Cause: the worker was started earlier, so it is not known to work for the function. The control calls the job itself.
 """
 
-from lib import js, must, shop, verdict
+from rig.applications import js, shop
+from rig.packages import must
+from rig.script import verdict
 
 shop()
 took = must(

@@ -4,7 +4,9 @@
 Cause: the lock is offered to its thread, which all greenlets share. In the control the write comes after the function.
 """
 
-from lib import MODE, must, shop, verdict, with_python_package
+from rig.applications import MODE, shop
+from rig.packages import must, with_python_package
+from rig.script import verdict
 
 shop()
 PROGRAM = """

@@ -5,7 +5,10 @@
 they take two locks in opposite orders. Such a function is not called again. In the control they run one after the other.
 """
 
-from lib import connect, must, py, shop, verdict
+from rig.applications import py, shop
+from rig.connections import connect
+from rig.packages import must
+from rig.script import verdict
 
 shop()
 connect("other").executescript("CREATE TABLE stock(id INTEGER PRIMARY KEY, n); CREATE TABLE log(line)")

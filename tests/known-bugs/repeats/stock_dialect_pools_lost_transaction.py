@@ -6,7 +6,9 @@ SQLAlchemy pools the connection with no rollback, so the lost transaction is sti
 The control has no other writer.
 """
 
-from lib import must, py, shop, verdict
+from rig.applications import py, shop
+from rig.packages import must
+from rig.script import verdict
 
 db = shop()
 PROGRAM = """

@@ -5,7 +5,9 @@
 The control is the same program on a local file.
 """
 
-from lib import js, must, shop, verdict
+from rig.applications import js, shop
+from rig.packages import must
+from rig.script import verdict
 
 shop()
 PROGRAM = """

@@ -13,7 +13,8 @@ Control: the machine fails after the retirement.
 import os
 import shutil
 
-from lib import BIN, CONTROL, TMP, Site, need, put, spawn, sql, verdict, within
+from rig.script import BIN, CONTROL, TMP, verdict
+from rig.site import Site, need, put, spawn, sql, within
 
 site = Site([dict(groups=[0], rack=f"r{n}") for n in range(3)] + [dict(rack="r0"), dict(rack="r2", server=True)], packs=True)
 os.mkdir(TMP + "/bin")

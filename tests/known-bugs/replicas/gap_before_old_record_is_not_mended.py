@@ -16,7 +16,11 @@ import subprocess
 import time
 from pathlib import Path
 
-from lib import BIN, TMP, end, need, pf, remove_record, run, spawn, sql, stored, verdict, within
+from rig.processes import kill as end
+from rig.processes import run
+from rig.script import BIN, TMP, verdict
+from rig.site import need, pf, remove_record, spawn, sql, within
+from rig.stored import stored
 
 DATA, SUPERVISOR = Path(TMP, "data"), ("--supervisor", "127.0.0.1:7701")
 os.environ["PAGEFOLD_URL"] = "pagefold://127.0.0.1:7700"

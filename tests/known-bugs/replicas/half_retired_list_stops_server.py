@@ -13,7 +13,10 @@ member of the group is listed does not count.
 Control: two retired ones are listed.
 """
 
-from lib import BIN, CONTROL, TMP, etcd_group, put, rows, serve, spawn, verdict, within
+from rig.etcd import etcd_group
+from rig.programs import serve_at as serve
+from rig.script import BIN, CONTROL, TMP, verdict
+from rig.site import put, rows, spawn, within
 
 _, urls = etcd_group(2400, 2410, 2420)
 

@@ -11,7 +11,9 @@ Control: the disks are mounted before the first boot.
 
 import os
 
-from lib import CONTROL, TMP, Site, must, need, put, rows, say, sh, sql, verdict, within
+from rig.processes import sh
+from rig.script import CONTROL, TMP, verdict
+from rig.site import Site, must, need, put, rows, say, sql, within
 
 site = Site([dict(groups=[0], rack=(f"r{n:.0f}")) for n in range(3)] + [dict(rack="r0", server=True)], packs=True)
 site.power_on()

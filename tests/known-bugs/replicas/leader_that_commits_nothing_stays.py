@@ -12,7 +12,8 @@ Control: those links lose all packets.
 
 import time
 
-from lib import CONTROL, Site, app, put, verdict
+from rig.script import CONTROL, verdict
+from rig.site import Site, app, put
 
 site = Site([dict(groups=[0], rack=f"r{n}") for n in range(3)] + [dict(rack="r0", server=True)], packs=True)
 site.power_on()

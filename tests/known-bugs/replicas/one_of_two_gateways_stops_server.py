@@ -11,7 +11,11 @@ Control: both stay up.
 
 import time
 
-from lib import BIN, CONTROL, TMP, end, etcd_group, put, rows, serve, spawn, sql, verdict, within
+from rig.etcd import etcd_group
+from rig.processes import kill as end
+from rig.programs import serve_at as serve
+from rig.script import BIN, CONTROL, TMP, verdict
+from rig.site import put, rows, spawn, sql, within
 
 _, urls = etcd_group(2400, 2410, 2420)
 gateways = [

@@ -14,7 +14,8 @@ Control: the power fails after the retirement.
 import os
 import time
 
-from lib import BIN, CONTROL, TMP, Site, pf, put, rows, say, spawn, verdict, within
+from rig.script import BIN, CONTROL, TMP, verdict
+from rig.site import Site, pf, put, rows, say, spawn, within
 
 site = Site(
     [dict(groups=[0], rack=(f"r{n:.0f}")) for n in range(3)] + [dict(rack="r0"), dict(rack="r1", server=True)], packs=True

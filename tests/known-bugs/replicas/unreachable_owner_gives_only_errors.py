@@ -10,7 +10,8 @@ Control: nobody else uses the owner, and the database moves.
 import sys
 import time
 
-from lib import CONTROL, PRELUDE, TMP, Site, must, need, pf, put, rows, spawn, verdict, within
+from rig.script import CONTROL, TMP, verdict
+from rig.site import PRELUDE, Site, must, need, pf, put, rows, spawn, within
 
 site = Site([dict(groups=[0], rack=f"r{n}", server=n < 2) for n in range(3)], packs=True)
 site.power_on()

@@ -10,7 +10,10 @@ though both logs show that it has no vote.
 Control: this release has retired the machine.
 """
 
-from lib import BIN, TMP, Site, put, rows, run, sh, stored, verdict, within
+from rig.processes import run, sh
+from rig.script import BIN, TMP, verdict
+from rig.site import Site, put, rows, within
+from rig.stored import stored
 
 site = Site(
     [dict(groups=[0], rack=(f"r{n:.0f}")) for n in range(3)] + [dict(rack="r0"), dict(rack="r1", server=True)], packs=True

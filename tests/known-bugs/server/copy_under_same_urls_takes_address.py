@@ -8,7 +8,10 @@ import signal
 import sqlite3
 import subprocess
 
-from lib import TMP, connect, etcd, serve, verdict, why
+from rig.etcd import etcd_at as etcd
+from rig.programs import serve_at as serve
+from rig.script import TMP, verdict
+from rig.stores import connect, why
 
 os.environ['PAGEFOLD_TIMEOUT'] = '5s'
 store, url = etcd(7710)

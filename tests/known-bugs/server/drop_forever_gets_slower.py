@@ -11,7 +11,11 @@ import re
 import sys
 import urllib.request
 
-from lib import TMP, etcd, need, pf, serve, verdict
+import rig.stores  # noqa: F401
+from rig.etcd import etcd_at as etcd
+from rig.programs import pf
+from rig.programs import serve_at as serve
+from rig.script import TMP, need, verdict
 
 _, store = etcd(7710)
 serve(7701, "--etcd", store, "--packs", TMP + "/packs")

@@ -3,7 +3,9 @@ Cause: `takes_back` (crates/cli/src/commands/migrate/mirror.rs) can't tell that 
 not know. Control: there is no comment.
 """
 
-from lib import CONTROL, TMP, must, put, say, serve, verdict
+from rig.by_url import must, say, serve
+from rig.script import CONTROL, TMP, verdict
+from rig.tenants import put
 
 url = serve("server").url
 must(url, "create", "shop")

@@ -5,7 +5,9 @@ canary, which the others must not skip (crates/cli/src/commands/migrate/readines
 
 import os
 
-from lib import CONTROL, TMP, must, put, say, serve, verdict
+from rig.by_url import must, say, serve
+from rig.script import CONTROL, TMP, verdict
+from rig.tenants import put
 
 url, steps = serve("server").url, TMP + "/steps"
 for name in "abcdef":

@@ -7,7 +7,9 @@ import os
 import sqlite3
 import time
 
-from lib import CONTROL, become, connect, guarded, must, verdict
+from rig.by_url import connect, must
+from rig.script import CONTROL, verdict
+from rig.tenants import become, guarded
 
 os.environ["PAGEFOLD_MAX_HISTORY_SIZE"] = "3MB"
 url = guarded().url

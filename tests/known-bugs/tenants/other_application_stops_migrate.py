@@ -3,7 +3,9 @@ other that sorts before our last can do so too. Cause: `read` (crates/cli/src/co
 step for kinship, though the two records then part. Control: the first files differ.
 """
 
-from lib import CONTROL, TMP, must, put, say, serve, verdict
+from rig.by_url import must, say, serve
+from rig.script import CONTROL, TMP, verdict
+from rig.tenants import put
 
 url = serve("server").url
 for name, tables in {"blog": ["posts"], "shop": ["orders", "carts"]}.items():

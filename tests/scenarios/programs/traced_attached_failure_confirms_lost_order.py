@@ -1,0 +1,36 @@
+#!/usr/bin/python3
+"""With a trace callback that was set just before BEGIN, `commit()` saves only the later items after an attached database fails.
+
+BEGIN goes unheard, and only the file that is used next finds that out. The control sets no callback.
+"""
+
+import os
+import signal
+import time
+
+from rig.applications import Shell, failed, serve
+from rig.connections import connect
+from rig.script import CONTROL, need, verdict
+
+os.environ["PAGEFOLD_TIMEOUT"] = "1"
+server = serve()
+db = connect("shop")
+db.execute("CREATE TABLE log(line)")
+connect("prices").executescript("""CREATE TABLE cold(v);
+    WITH c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c LIMIT 3000) INSERT INTO cold SELECT randomblob(900) FROM c""")
+app = Shell("file:shop?vfs=pagefold")
+app.must("ATTACH 'file:prices?vfs=pagefold' AS prices", "SELECT * FROM log")
+if not CONTROL:
+    app.do("db.set_trace_callback(len)")
+app.must("BEGIN", "INSERT INTO log VALUES ('order')", "SAVEPOINT item")
+os.killpg(server.pid, signal.SIGSTOP)
+time.sleep(0.5)
+need(failed(app.sql("SELECT sum(length(v)) FROM cold")), "the read did not fail")
+os.killpg(server.pid, signal.SIGCONT)
+app.sql("ROLLBACK TO item"), app.sql("RELEASE item")
+for item in range(3):
+    if not failed(app.sql("SAVEPOINT item")):
+        app.sql(f"INSERT INTO log VALUES ({item})"), app.sql("RELEASE item")
+is_confirmed = not failed(app.do("db.commit()"))
+rows = [line for (line,) in db.execute("SELECT * FROM log")]
+verdict(is_confirmed and "order" not in rows, f"{is_confirmed=}; saved: {rows}")
