@@ -73,6 +73,8 @@ pub struct Machine<H: HostView> {
     harmless_release: Option<usize>,
     /// Whether SQLite has been told of a failure since the application last started a statement.
     has_told_failure: bool,
+    /// Whether that was one for which SQLite may roll back. Any other rollback is the statement's own, as by `OR ROLLBACK`.
+    has_told_loss: bool,
     /// Whether an inner `RELEASE` has failed. SQLite drops the savepoint before it lets its modules write.
     has_lost_savepoint: bool,
     /// What a write or a commit has failed with, if SQLite then rolls back.
@@ -136,6 +138,7 @@ impl<H: HostView> Default for Machine<H> {
             nesting: Nesting::default(),
             harmless_release: None,
             has_told_failure: false,
+            has_told_loss: false,
             has_lost_savepoint: false,
             refusal: None,
             is_outlived: false,
@@ -161,6 +164,7 @@ impl<H: HostView> Machine<H> {
     pub fn note_unheard_spell(&mut self, host: &H, is_first: bool) {
         (self.stepping, self.relayed_commit, self.unheard_ending) = (None, None, None);
         self.has_told_failure &= !is_first;
+        self.has_told_loss &= !is_first;
         self.abort.note_unheard_spell(host);
         let (is_open, has_failed) = (!host.autocommit(), self.has_failed());
         self.nesting.note_unheard_spell(is_open, has_failed, is_first || self.is_writing());
@@ -227,8 +231,10 @@ impl<H: HostView> Machine<H> {
     }
 
     /// SQLite is being told of a failure, which may end the application's transaction.
-    pub fn note_failure(&mut self, host: &H) {
+    pub fn note_failure(&mut self, host: &H, failure: &Failure) {
         self.has_told_failure = true;
+        // SQLite asks again for a lock that is busy, or fails just the statement.
+        self.has_told_loss |= failure.code & 0xff != codes::BUSY || self.is_writing();
         self.is_rollback_owed |= !host.autocommit() || host.is_committing();
         self.has_lost_savepoint |= !host.autocommit() && host.running().any(|it| it.has_verb(&["release"]));
     }
@@ -311,7 +317,7 @@ impl<H: HostView> Machine<H> {
         self.nesting.note_start(statement, !host.autocommit(), self.has_failed());
         let is_inner = self.nesting.goes_on() && self.has_stand_in(host) && statement.has_verb(&["release"]);
         let is_late = self.is_rollback_owed && host.autocommit() && statement.rolls_back();
-        (self.harmless_release, self.has_told_failure) = (None, false);
+        (self.harmless_release, self.has_told_failure, self.has_told_loss) = (None, false, false);
         // It would undo a write that is open, and may have given its row.
         if !(is_late || is_inner) || host.running().any(StatementView::writes) {
             return None;
@@ -340,7 +346,7 @@ impl<H: HostView> Machine<H> {
         // A module may write as a savepoint is made.
         let failed_midway = self.has_told_failure && self.has_failed();
         let was_refused = || was_stopped || failed_midway || host.running().any(StatementView::writes);
-        self.nesting.look_for_loss(ended, !host.autocommit(), self.has_told_failure);
+        self.nesting.look_for_loss(ended, !host.autocommit(), self.has_told_loss);
         self.nesting.note_end(ended, !host.autocommit(), self.has_failed(), was_refused);
         if self.unheard_ending.take_if(|id| *id == ended.id()).is_some() && self.has_stand_in(host) {
             return host.is_between_statements().then_some(Recovery::RollBack);
@@ -406,8 +412,11 @@ impl<H: HostView> Machine<H> {
     /// A statement has ended, or is about to be reset.
     pub fn note_end(&mut self, statement: H::Statement<'_>) -> Option<Recovery> {
         // `query_only` fails a module's write with no call to the file.
-        self.has_told_failure |= self.forbids_writes() && statement.writes();
+        let may_be_refused = self.forbids_writes() && statement.writes();
         let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
+        self.has_told_failure |= may_be_refused;
+        // The application's own write is refused before it has done anything, and so loses no transaction.
+        self.has_told_loss |= may_be_refused && !was_stepping;
         let was_relayed = self.relayed_commit.take_if(|id| *id == statement.id()).is_some();
         self.abort.note_end(statement, was_stepping || was_relayed)
     }

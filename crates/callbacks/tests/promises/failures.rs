@@ -189,3 +189,34 @@ fn a_blob_that_only_reads_changes_no_cookie() {
         assert_eq!(header != [0; 100], changes);
     }
 }
+
+/// Whether an empty transaction takes the place of one that has ended inside a write, to which this had happened.
+fn stays_failed(happen: impl Fn(&mut Machine<Connection>, &Connection)) -> bool {
+    let (mut machine, outside) = (Machine::default(), Connection::default());
+    let [begin, write] = ["BEGIN", "INSERT OR ROLLBACK INTO t VALUES (1)"].map(stepped);
+    let start = |machine: &mut Machine<Connection>, host: &Connection, statement| {
+        machine.stand_in(host, statement);
+        machine.note_start(host, statement);
+    };
+    let end = |machine: &mut Machine<Connection>, host: &Connection, statement| {
+        machine.note_end(statement).or_else(|| machine.keep_stand_in(host, statement, false))
+    };
+    start(&mut machine, &outside, begin);
+    end(&mut machine, &in_transaction(&[]), begin);
+    start(&mut machine, &in_transaction(&[write]), write);
+    happen(&mut machine, &in_transaction(&[write]));
+    matches!(end(&mut machine, &outside, write), Some(Recovery::Reopen))
+}
+
+#[test]
+fn a_transaction_that_rolls_itself_back_does_not_stay_failed() {
+    let refuse = |error: fn() -> Error| {
+        move |machine: &mut Machine<Connection>, host: &Connection| {
+            let failure = machine.lock_failed(Some(host), &error());
+            machine.note_failure(host, &failure);
+        }
+    };
+    assert!(stays_failed(refuse(outage)));
+    assert!(!stays_failed(refuse(conflict)), "SQLite has asked again for a lock that was busy");
+    assert!(!stays_failed(|machine, _| drop(machine.take_pragmas(false, true))), "its snapshot has moved");
+}

@@ -310,7 +310,7 @@ impl Contents for Database {
     }
 
     fn failed(&mut self, failure: Failure) {
-        self.host.inspect(|host| self.machine.note_failure(host));
+        self.host.inspect(|host| self.machine.note_failure(host, &failure));
         // A statement may be being prepared between others, or by a function that another has called.
         let may_be_preparing =
             |host: &Host| host.is_between_statements() || failure.code & 0xff == ffi::IOERR;
