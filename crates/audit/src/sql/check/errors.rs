@@ -39,6 +39,13 @@ fn objection(attempt: &Attempt, exchange: &Exchange, error: &Error, marks: &[Mar
         call.output().and_then(|output| output.failure()).is_some_and(|error| error.is(SQLITE_BUSY))
     };
     let is_traced_write = attempt.session.is_traced && attempt.is_transaction() && exchange.call.writes();
+    let has_failed = |call: &Exchange| {
+        call.output().is_some_and(|output| output.failure().is_some() || output.ignored.is_some())
+    };
+    let is_blob_after_failure = matches!(exchange.call.kind, Kind::Blob { .. })
+        && error.text.contains("has undone the whole transaction")
+        && (is_outage || suspects.iter().any(was_busy))
+        && suspects.iter().any(|call| call.start < exchange.start && has_failed(call));
     // `sqlite3_blob_open` passes on the words of an error in loading the schema, but not its code. If it was a
     // later page of the schema that could not be read, SQLite has no words either.
     let code = match (exchange.call.kind, error.code) {
@@ -56,6 +63,8 @@ fn objection(attempt: &Attempt, exchange: &Exchange, error: &Error, marks: &[Mar
         SQLITE_INTERRUPT | SQLITE_READONLY if is_outage || suspects.iter().any(was_busy) => None,
         // And this of a module's failed read, where a busy error might hide a rollback.
         SQLITE_ABORT if is_outage && is_traced_write => None,
+        // A blob is refused in a transaction that has failed, with a code that leaves that open.
+        SQLITE_ABORT if is_blob_after_failure => None,
         _ if error.code == SQLITE_IOERR_FSYNC && !attempt.commits_in(exchange) => {
             Some("an unknown outcome before its commit")
         }
