@@ -124,3 +124,13 @@ Valgrind found nothing in 96 more. The one wrong error came from a statement tha
 
 **Laravel.** It connects again, and repeats the statement, if a lone statement fails with words such as "Lost connection". In a toy, with a trigger that raised those, that freed a stuck worker.
 It was not built. A file can give SQLite only a code, and a worker that runs nothing but transactions sends no statement to fail.
+
+## Found by the whole suite
+
+**A transaction that rolled itself back stayed failed.** In one replay under the random scheduler, an `INSERT OR ROLLBACK` broke a constraint and was given an empty transaction, where SQLite leaves none.
+Any failure that SQLite had been told during the statement counted as the cause of the rollback, and so did any `query_only` of ours. But SQLite asks again for a busy lock, and a moved snapshot sets
+`query_only` in a sound transaction. Which of the two it was is not known: three more runs of that seed passed, and a script with a plain wait for the lock did not show it. Both are now left out, with a unit test.
+A second reader found that this also left out a write that we interrupt under an authorizer, which is now noted where it happens. That was only read, and has only a unit test.
+
+**The fault check did not know a blob's `SQLITE_ABORT`** in a failed transaction, which is new and documented. It now accepts that for a blob alone, with those words, in a transaction in which an earlier call has failed
+in an outage or a conflict. The second reader narrowed the first form, which a broken constraint could have satisfied.

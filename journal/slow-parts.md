@@ -79,3 +79,8 @@ The rest held.
 - With 60 ms added to each flush of all three members, of the leader and one follower, or of one follower, the lead stayed. With the leader alone it moved once, in each of two trials, and no commit failed.
 - The tests of `tests/tests/racks`, and 17 of `rejoin` that erase or replace a member, pass. Only the former meet the wait of 13 s, since the latter run on loopback.
 - Read, and not tried: the rules for a slow disk and for stolen time don't know of each other. If one member has each fault, the lead may pass between them once a minute.
+
+## On an idle machine
+
+Three runs of each in turns, on 32 cores. A machine that returned empty stalled commits for 3.2, 3.2 and 3.2 s on aebd363, and for at most 0.1 s afterwards, in three returns of each run. Beside four endless loops,
+the database moved after 9, 15 and 7 s on aebd363, and after 5, 4 and 3 s. So there the old code did move it, only later. On a host whose other cores were full, neither version's result meant anything.

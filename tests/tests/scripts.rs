@@ -13,9 +13,9 @@ use pagefold_tests::{binary, repository, skip};
 /// Their scripts take minutes, or need Ceph, loop devices or FUSE. They are ignored unless asked for.
 const SLOW_FOLDERS: [&str; 2] = ["cluster", "load"];
 
-/// What in a script asks for another build, the variable that then names its folder, and what makes it.
+/// What in a script or its name asks for another build, the variable that then names its folder, and what makes it.
 const BUILDS: [(&[&str], &str, &[&str]); 5] = [
-    (&["PREVIOUS", "previous("], "PREVIOUS", &["build-previous-release"]),
+    (&["PREVIOUS", "previous(", "old_extension/"], "PREVIOUS", &["build-previous-release"]),
     (&["SQLITE_WITH_DEBUG"], "SQLITE_WITH_DEBUG", &["build-sqlite", "3.44.0-debug"]),
     (&["SQLITE_3_44"], "SQLITE_3_44", &["build-sqlite", "3.44.0"]),
     (&["SQLITE_3_51"], "SQLITE_3_51", &["build-sqlite", "3.51.3"]),
@@ -111,7 +111,7 @@ impl Script {
             command.env_remove(name);
         }
         command.env("PYTHONPATH", repository().join("tests"));
-        let source = fs::read_to_string(&self.path).unwrap();
+        let source = fs::read_to_string(&self.path).unwrap() + &self.name;
         for (words, variable, builder) in BUILDS {
             if words.iter().any(|word| source.contains(word)) {
                 command.env(variable, build(builder)?);

@@ -239,6 +239,11 @@ impl<H: HostView> Machine<H> {
         self.has_lost_savepoint |= !host.autocommit() && host.running().any(|it| it.has_verb(&["release"]));
     }
 
+    /// A write is being interrupted since `query_only` can't stop it. SQLite then rolls the whole transaction back.
+    pub fn note_interrupted_write(&mut self) {
+        self.has_told_loss = true;
+    }
+
     /// Whether an empty transaction is open in place of one that has failed.
     pub fn has_stand_in(&self, host: &H) -> bool {
         self.abort.is_standing_in() && !host.autocommit()

@@ -217,6 +217,7 @@ fn a_transaction_that_rolls_itself_back_does_not_stay_failed() {
         }
     };
     assert!(stays_failed(refuse(outage)));
+    assert!(stays_failed(|machine, _| machine.note_interrupted_write()));
     assert!(!stays_failed(refuse(conflict)), "SQLite has asked again for a lock that was busy");
     assert!(!stays_failed(|machine, _| drop(machine.take_pragmas(false, true))), "its snapshot has moved");
 }

@@ -333,7 +333,12 @@ impl Database {
             self.before_interrupting(&host, Failure::new(ffi::INTERRUPT, hearing::UNHEARD_RESET));
             return true;
         }
-        event == Event::Start && self.lets_writes_through() && statement.writes() && !host.autocommit()
+        let is_forbidden =
+            event == Event::Start && self.lets_writes_through() && statement.writes() && !host.autocommit();
+        if is_forbidden {
+            self.machine.note_interrupted_write();
+        }
+        is_forbidden
     }
 
     fn before_interrupting_one(&mut self, host: &Host, statement: Statement<'_>, failure: Failure) {

@@ -40,9 +40,12 @@ fn objection(attempt: &Attempt, exchange: &Exchange, error: &Error, marks: &[Mar
     };
     let is_traced_write = attempt.session.is_traced && attempt.is_transaction() && exchange.call.writes();
     let has_failed = |call: &Exchange| {
-        call.output().is_some_and(|output| output.failure().is_some() || output.ignored.is_some())
+        call.output().is_some_and(|output| {
+            output.failure().is_some_and(|error| !error.is(SQLITE_CONSTRAINT)) || output.ignored.is_some()
+        })
     };
     let is_blob_after_failure = matches!(exchange.call.kind, Kind::Blob { .. })
+        && attempt.is_transaction()
         && error.text.contains("has undone the whole transaction")
         && (is_outage || suspects.iter().any(was_busy))
         && suspects.iter().any(|call| call.start < exchange.start && has_failed(call));
