@@ -144,6 +144,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Two clocks date each commit](two-clocks.md)
 - [A promotion or a recovery that may leave two histories needs a word of its own](two-histories.md)
 - [TypeORM: a query runner for each caller](typeorm-runner-for-each-caller.md)
+- [Ending the losses by rule: where it stands](losses-by-rule.md)
 
 ## Bugs
 

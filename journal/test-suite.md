@@ -151,3 +151,10 @@ pause there changed nothing. It needs a new database in the cell on that disk, a
 ### Benchmarks that were deleted
 
 aebd363 still has `scripts/compare-postgres`, `tls-cost`, `audit-costs` and `bench-creation`, and the experiments `large`, `neighbours`, `recovery` and `servers`. Other entries quote their figures.
+
+### Measured
+
+In a new clone on 32 cores, with Debian's packages installed, `.ci/run` took 17 min 20 s on e433c345. **That misses 15.** The builds took 283 s, the 456 scripts 601 s, and beside them the 2,953 other tests 745 s.
+A release build at the lowest priority ran beside its last four minutes. The cores were busy, with a load of over 100, for the first half of the tests, so the rest must come from less work and not from more slots.
+The run before it, on 06eccb2b, failed nine tests: [two for the new rule on failed transactions](failed-stays-failed.md#found-by-the-whole-suite), and seven scripts that had lost their earlier build in the move.
+`scripts/test merge` has not been timed.
