@@ -129,6 +129,11 @@ pub struct Decoder {
 }
 
 impl Decoder {
+    /// One for a stream of bare frames, whose two ends have opened it in another way.
+    pub fn greeted() -> Self {
+        Self { greeted: true, version: Some(ProtocolVersion::CURRENT), ..Self::default() }
+    }
+
     /// Where to put the next bytes. Follow it with [`Decoder::filled`].
     pub fn space(&mut self) -> &mut [u8] {
         if self.start > 0 {
@@ -292,7 +297,7 @@ impl Decoder {
 }
 
 /// A frame's length and id, and the bytes that follow them.
-fn split_header(bytes: &[u8]) -> Option<(usize, u32, &[u8])> {
+pub(crate) fn split_header(bytes: &[u8]) -> Option<(usize, u32, &[u8])> {
     let (&[a, b, c, d, id @ ..], rest) = bytes.split_first_chunk::<HEADER>()?;
     Some((u32::from_le_bytes([a, b, c, d]) as usize, u32::from_le_bytes(id), rest))
 }

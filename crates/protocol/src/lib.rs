@@ -26,6 +26,7 @@ mod settings;
 pub mod stopwatch;
 pub mod storage;
 pub mod transaction;
+pub mod trunk;
 pub mod usage;
 mod version;
 
