@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use pagefold_format::{Author, Delta, Page, PageNo, PageSet, Version};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
@@ -211,7 +212,7 @@ pub(crate) async fn replay(
     last: Version,
     log: Log,
 ) -> Result<bool, Error> {
-    let (archive, mut batch, mut largest) = (&*versions.archive, *REPLAY_BATCH.start(), 1);
+    let (mut batch, mut largest) = (*REPLAY_BATCH.start(), 1);
     loop {
         let (head, folded) = (versions.head(), versions.state.read().manifest.folded);
         let mut unconfirmed = Some(head).filter(|head| head.version > folded.version);
@@ -222,48 +223,13 @@ pub(crate) async fn replay(
         };
         for (_, value) in &writes {
             largest = value.len().max(largest);
-            let (records, authors, rest) = keys::take_extended::<Vec<Logged>, Vec<Author>>(value)?;
-            if unconfirmed.take().is_some_and(|head| records.iter().all(|record| record.commit != head)) {
+            let value = LogValue::decode(value)?;
+            if unconfirmed.take().is_some_and(|head| value.commits().all(|commit| *commit != head)) {
                 return Ok(false);
             }
-            let backdated = if rest.is_empty() { Backdated::default() } else { keys::decode(rest)? };
-            if backdated != Backdated::default() {
-                let mut state = versions.state.write();
-                state.backdated = Some(backdated.and(state.backdated));
-            }
-            let damaged = |_| Error::Damaged("the log's note of the date is unreadable".into());
-            if let Ok((.., disputes)) = keys::decode::<(Backdated, Link, String, String)>(rest) {
-                versions.state.write().disputes = Some(serde_json::from_str(&disputes).map_err(damaged)?);
-            }
-            if let Ok((_, _, steps)) = keys::decode::<(Backdated, Link, String)>(rest) {
-                versions.state.write().steps = Some(serde_json::from_str(&steps).map_err(damaged)?);
-            }
-            let mut authors = authors.into_iter().flatten();
-            for Logged { commit, changes, staged } in records {
-                let author = authors.next().unwrap_or_default();
-                let expected = versions.state.read().next_version();
-                if commit.version < expected {
-                    continue;
-                } else if expected > last {
-                    return Ok(true);
-                } else if commit.version > expected {
-                    return Err(Error::Damaged(format!("the log lacks version {expected}")));
-                }
-                let staged = match staged.map(Cow::into_owned) {
-                    Some(layer) => Some(
-                        Staged::recover(Layer { reference: layer_refs.add(&layer), ..layer }, archive)
-                            .await?,
-                    ),
-                    None => None,
-                };
-                let record = Record { commit, changes: from_log(changes), staged, author };
-                if append(versions, record, log)? > archive.options.replay_bytes {
-                    return Err(Error::Invalid(format!(
-                        "its log needs more than the {} MiB of memory that --replay-memory allows",
-                        archive.options.replay_bytes >> 20
-                    )));
-                }
-                tokio::task::consume_budget().await;
+            let has_readers = matches!(log, Log::Fenced);
+            if !value.append_to(versions, layer_refs, last, has_readers, &mut |_, _| ()).await? {
+                return Ok(true);
             }
         }
         if writes.len() < batch {
@@ -273,14 +239,95 @@ pub(crate) async fn replay(
     }
 }
 
+/// The value that a write from [`History::log_write`] adds to the log.
+pub fn value_in(write: &Write) -> Bytes {
+    let Some(Op::Put(_, value)) = write.ops.last() else { panic!("it is no write to the log") };
+    value.clone()
+}
+
+/// One value of the log.
+pub(crate) struct LogValue<'a> {
+    records: Vec<Logged<'static>>,
+    authors: Option<Vec<Author>>,
+    /// What it says of its commits' dates.
+    notes: &'a [u8],
+}
+
+impl<'a> LogValue<'a> {
+    pub fn decode(value: &'a [u8]) -> Result<Self, Error> {
+        let (records, authors, notes) = keys::take_extended(value)?;
+        Ok(Self { records, authors, notes })
+    }
+
+    pub fn commits(&self) -> impl Iterator<Item = &Commit> {
+        self.records.iter().map(|record| &record.commit)
+    }
+
+    /// Appends the records after the head, and says whether none was beyond `last`. `note` sees each before it is the head.
+    pub async fn append_to(
+        self,
+        versions: &Versions,
+        layer_refs: &LayerRefs,
+        last: Version,
+        has_readers: bool,
+        note: &mut (impl FnMut(&Record, &Vec<(PageNo, Page)>) + Send),
+    ) -> Result<bool, Error> {
+        self.take_notes(versions)?;
+        let (archive, mut authors) = (&*versions.archive, self.authors.into_iter().flatten());
+        for Logged { commit, changes, staged } in self.records {
+            let author = authors.next().unwrap_or_default();
+            let expected = versions.state.read().next_version();
+            if commit.version < expected {
+                continue;
+            } else if expected > last {
+                return Ok(false);
+            } else if commit.version > expected {
+                return Err(Error::Damaged(format!("the log lacks version {expected}")));
+            }
+            let staged = match staged.map(Cow::into_owned) {
+                Some(layer) => Some(
+                    Staged::recover(Layer { reference: layer_refs.add(&layer), ..layer }, archive).await?,
+                ),
+                None => None,
+            };
+            let record = Record { commit, changes: from_log(changes), staged, author };
+            let cache_generation = versions.published.load().cache_generation;
+            let images = expand_images(&record, |page| archive.pages.live(cache_generation, page))?;
+            note(&record, &images);
+            if append(versions, record, images, has_readers) > archive.options.replay_bytes {
+                return Err(Error::Invalid(format!(
+                    "its log needs more than the {} MiB of memory that --replay-memory allows",
+                    archive.options.replay_bytes >> 20
+                )));
+            }
+            tokio::task::consume_budget().await;
+        }
+        Ok(true)
+    }
+
+    fn take_notes(&self, versions: &Versions) -> Result<(), Error> {
+        let backdated = if self.notes.is_empty() { Backdated::default() } else { keys::decode(self.notes)? };
+        if backdated != Backdated::default() {
+            let mut state = versions.state.write();
+            state.backdated = Some(backdated.and(state.backdated));
+        }
+        let damaged = |_| Error::Damaged("the log's note of the date is unreadable".into());
+        if let Ok((.., disputes)) = keys::decode::<(Backdated, Link, String, String)>(self.notes) {
+            versions.state.write().disputes = Some(serde_json::from_str(&disputes).map_err(damaged)?);
+        }
+        if let Ok((_, _, steps)) = keys::decode::<(Backdated, Link, String)>(self.notes) {
+            versions.state.write().steps = Some(serde_json::from_str(&steps).map_err(damaged)?);
+        }
+        Ok(())
+    }
+}
+
 /// Makes a record the head, and returns the weight of all that is not folded.
-fn append(versions: &Versions, record: Record, log: Log) -> Result<u64, Error> {
-    let (archive, cache_generation) = (&versions.archive, versions.published.load().cache_generation);
-    let images = expand_images(&record, |page| archive.pages.live(cache_generation, page))?;
+fn append(versions: &Versions, record: Record, images: Vec<(PageNo, Page)>, has_readers: bool) -> u64 {
     let mut state = versions.state.write();
-    state.append(record, images, archive, matches!(log, Log::Fenced));
+    state.append(record, images, &versions.archive, has_readers);
     versions.publish(&state);
-    Ok(state.unfolded)
+    state.unfolded
 }
 
 /// The new contents of the pages that a record has whole, and of those whose last version is `cached`.

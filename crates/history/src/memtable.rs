@@ -10,7 +10,7 @@ use crate::revision::{Chain, Revision};
 use crate::{Commit, Staged};
 
 /// Consecutive commits that will be folded together.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Segment {
     /// The staged pages of the first commit. They lie under everything else here.
     pub staged: Option<Staged>,
@@ -38,6 +38,22 @@ impl Segment {
     /// What a commit did to a page, unless it staged or dropped it.
     pub fn revision(&self, page: PageNo, version: Version) -> Option<&Revision> {
         self.split(page, version)[0].last().filter(|(written, _)| *written == version).map(|(_, it)| it)
+    }
+
+    /// Takes out the commits after a version, which is one of its own.
+    fn split_off(&mut self, version: Version) -> Self {
+        let commits = self.commits.split_off(self.commits.partition_point(|it| it.commit.version <= version));
+        let (mut free, mut pages) = (PageSet::clone(&self.free), HashMap::new());
+        self.commits.iter().for_each(|it| it.flipped.flip_in(&mut free));
+        self.pages.retain(|page, revisions| {
+            if revisions.last().is_some_and(|(written, _)| *written > version) {
+                pages.insert(*page, revisions.split_off(revisions.partition_point(|it| it.0 <= version)));
+            }
+            !revisions.is_empty()
+        });
+        let weight = self.weight * commits.len() as u64 / (self.commits.len() + commits.len()) as u64;
+        self.weight -= weight;
+        Self { staged: None, unwritten: PageSet::new(), free: free.into(), commits, pages, weight }
     }
 
     /// A page's revisions up to a version, and those after it.
@@ -73,6 +89,22 @@ impl Memtable {
     pub fn seal(&mut self) {
         if !self.open.commits.is_empty() {
             self.sealed.push_back(Arc::new(std::mem::take(&mut self.open)));
+        }
+    }
+
+    /// Has a sealed segment end with a version, if that is here. A follower learns only afterwards where its owner has sealed.
+    pub fn seal_at(&mut self, version: Version) {
+        let has = |segment: &Segment| segment.commits.first().is_some_and(|it| it.commit.version <= version);
+        let at = self.sealed.partition_point(|segment| !segment.ends_after(version));
+        if let Some(segment) = self.sealed.get_mut(at) {
+            if has(segment) {
+                let rest = Arc::make_mut(segment).split_off(version);
+                self.sealed.insert(at + 1, rest.into());
+            }
+        } else if has(&self.open) {
+            let rest = self.open.split_off(version);
+            self.seal();
+            self.open = rest;
         }
     }
 

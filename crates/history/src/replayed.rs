@@ -1,6 +1,7 @@
 //! A database's state as it is read back from the commit store, by a new owner or by a follower.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -12,6 +13,8 @@ use crate::keys::Keys;
 use crate::layer_refs::LayerRefs;
 use crate::log::{self, Log};
 use crate::manifest::Manifest;
+use crate::memtable::Segment;
+use crate::offload::offload;
 use crate::reread::Keeper;
 use crate::state::State;
 use crate::{Archive, Error, Versions, commits};
@@ -31,11 +34,13 @@ pub(crate) struct Followed {
     store: Arc<dyn CommitStore>,
     keys: Keys,
     slot: tokio::sync::Mutex<Option<Replayed>>,
+    /// How many [`Pushed`](crate::Pushed) there are. While there is one, the log is not read beyond the head.
+    pushers: AtomicUsize,
 }
 
 impl Followed {
     pub fn new(archive: Arc<Archive>, store: Arc<dyn CommitStore>, keys: Keys) -> Arc<Self> {
-        Arc::new(Self { archive, store, keys, slot: Default::default() })
+        Arc::new(Self { archive, store, keys, slot: Default::default(), pushers: 0.into() })
     }
 
     pub async fn catch_up(self: &Arc<Self>) -> Result<Arc<Versions>, Error> {
@@ -51,8 +56,45 @@ impl Followed {
 
     async fn read_log(&self) -> Result<Arc<Versions>, Error> {
         let mut slot = self.slot.lock().await;
-        Replayed::catch_up(&mut slot, &self.archive, &*self.store, &self.keys, Log::Live).await?;
+        if self.pushers.load(SeqCst) == 0 {
+            return self.read_to_end(&mut slot).await;
+        }
+        // Pushes must not wait for the store.
+        drop(slot);
+        self.adopt(self.store.get(self.keys.manifest.clone()).await?.ok_or(Error::Dropped)?).await
+    }
+
+    async fn read_to_end(&self, slot: &mut Option<Replayed>) -> Result<Arc<Versions>, Error> {
+        Replayed::catch_up(slot, &self.archive, &*self.store, &self.keys, Log::Live).await?;
         Ok(slot.as_ref().expect("it has caught up").versions.clone())
+    }
+
+    /// Catches up for the last time, until [`Self::end_pushes`].
+    pub async fn start_pushes(self: &Arc<Self>) -> Result<Arc<Versions>, Error> {
+        let mut slot = self.slot.lock().await;
+        let versions = self.read_to_end(&mut slot).await?;
+        versions.follower.get_or_init(|| Arc::<Self>::downgrade(self));
+        self.pushers.fetch_add(1, SeqCst);
+        Ok(versions)
+    }
+
+    pub fn end_pushes(&self) {
+        self.pushers.fetch_sub(1, SeqCst);
+    }
+
+    /// Nothing else appends while this is held.
+    pub async fn lock(&self) -> tokio::sync::MutexGuard<'_, Option<Replayed>> {
+        self.slot.lock().await
+    }
+
+    /// Goes by another manifest, if that is newer and has no commit beyond the head. The head stays where it is.
+    pub async fn adopt(&self, stored: Bytes) -> Result<Arc<Versions>, Error> {
+        let mut slot = self.slot.lock().await;
+        let replayed = slot.as_mut().ok_or(Error::Deposed)?;
+        if replayed.stored != stored {
+            replayed.adopt(stored, &self.archive, &*self.store, &self.keys).await?;
+        }
+        Ok(replayed.versions.clone())
     }
 }
 
@@ -121,6 +163,34 @@ impl Replayed {
         log::replay(store, keys, layer_refs, versions, Version(u64::MAX), log).await
     }
 
+    async fn adopt(
+        &mut self,
+        stored: Bytes,
+        archive: &Arc<Archive>,
+        store: &dyn CommitStore,
+        keys: &Keys,
+    ) -> Result<(), Error> {
+        let ((manifest, layer_refs), head) = (decode_with_refs(archive, &stored)?, self.versions.head());
+        if manifest.sequence <= self.versions.manifest().sequence || manifest.folded.version > head.version {
+            return Ok(());
+        }
+        if let Some(forgotten) = self.versions.fold_to(manifest) {
+            (self.stored, self.layer_refs) = (stored, layer_refs);
+            // That takes milliseconds, for which pushes should not wait.
+            tokio::spawn(offload(move || drop(forgotten)));
+            return Ok(());
+        }
+        let (layer_refs, new) = read_manifest(archive, &stored).await?;
+        log::replay(store, keys, &layer_refs, &new, head.version, Log::Live).await?;
+        // Otherwise a later fold has trimmed the log, and its manifest is on its way.
+        if new.head() == head {
+            new.state.write().cache_generation = self.versions.published.load().cache_generation;
+            self.versions.replace_with(new);
+            (self.stored, self.layer_refs) = (stored, layer_refs);
+        }
+        Ok(())
+    }
+
     /// Puts another manifest under the same memtable, if it fits there and the memtable has no layers of its own.
     fn replace_manifest(&mut self, archive: &Archive, stored: &Bytes) -> Result<(), Error> {
         let ((manifest, layer_refs), mut state) =
@@ -130,6 +200,31 @@ impl Replayed {
             (self.stored, self.layer_refs, state.manifest) = (stored.clone(), layer_refs, Arc::new(manifest));
         }
         Ok(())
+    }
+}
+
+impl Versions {
+    /// Puts a later manifest under the memtable, as its owner has. Returns the segments that were folded before, which have
+    /// lingered long enough. `None` if it takes more, and the log must be read again.
+    fn fold_to(&self, manifest: Manifest) -> Option<Vec<Arc<Segment>>> {
+        let mut state = self.state.write();
+        let (before, folded) = (state.manifest.folded, manifest.folded);
+        let last = state.memtable.last_commit(|it| it.version <= folded.version).unwrap_or(before);
+        // Such notes may be of commits that are folded now, and a staged layer would lose its reference.
+        let has_notes = state.backdated.is_some() || state.disputes.is_some();
+        let is_unfolded = |it: &Segment| it.staged.as_ref().is_some_and(|it| it.layer.first > folded.version);
+        if last != folded || has_notes || state.memtable.segments_after(folded.version).any(is_unfolded) {
+            return None;
+        }
+        state.memtable.seal_at(folded.version);
+        state.unfolded = state.memtable.segments_after(folded.version).map(|it| it.weight).sum();
+        let forgotten =
+            if folded == before { Vec::new() } else { state.memtable.drain_through(before.version) };
+        self.archive.packs.expect_damage(manifest.damaged_layers());
+        self.pins.go_by(&manifest);
+        state.manifest = Arc::new(manifest);
+        self.publish(&state);
+        Some(forgotten)
     }
 }
 

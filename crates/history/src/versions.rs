@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use arc_swap::ArcSwap;
+use bytes::Bytes;
 use pagefold_format::{PageSize, Version};
 use parking_lot::RwLock;
 
@@ -59,6 +60,11 @@ impl Versions {
     pub fn page_size_at_most(&self, version: Version) -> PageSize {
         let PublishedHead { head, resized, .. } = **self.published.load();
         if version >= resized { head.shape.page_size } else { PageSize::LARGEST }
+    }
+
+    /// The manifest's sequence number and its bytes, unless it is still the one with the number `known`.
+    pub fn manifest_after(&self, known: Option<u64>) -> Option<(u64, Bytes)> {
+        Some(self.manifest()).filter(|it| Some(it.sequence) != known).map(|it| (it.sequence, it.encode()))
     }
 
     /// Shows readers the head of `state`, whose lock the caller still holds.

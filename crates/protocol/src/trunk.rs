@@ -64,7 +64,6 @@ pub struct JobNo(pub u64);
 
 /// What a relay sends. `R` lets it encode a request from a reference.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum Up<R = Request> {
     /// The first message, and only that. From now on the owner pushes its log.
     Attach {

@@ -11,6 +11,11 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 
+/// Starts a session with such a server.
+pub fn connect(address: &str) -> std::io::Result<super::Session> {
+    super::Trust(client()).connect(address)
+}
+
 /// The settings of such a client.
 pub fn client() -> Arc<ClientConfig> {
     let provider = aws_lc_rs::default_provider();
