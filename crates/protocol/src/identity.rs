@@ -9,7 +9,7 @@
 //! | the servers that it has met, in an [`Introduction`] | any server | link | that the server is of their cluster |
 //! | the newest commit that it has seen, in a [`Request::Compare`](crate::Request::Compare) | an owner | link and database | that the owner has the same history |
 
-use pagefold_format::Version;
+use pagefold_format::{Epoch, Version};
 use serde::{Deserialize, Serialize};
 
 /// The most servers in an [`Introduction`]. A server ignores any more.
@@ -22,6 +22,15 @@ pub struct ServerId {
     pub position: u64,
     /// Random for each start.
     pub run: u64,
+}
+
+/// One owner of a database, from its takeover to its end. All that it says is of one history, whichever relay passes that on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerId {
+    /// Where it runs.
+    pub server: ServerId,
+    /// Its epoch.
+    pub epoch: Epoch,
 }
 
 /// One client process, on all of its links. It is random, and a forked child has its own.

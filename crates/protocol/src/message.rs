@@ -5,7 +5,8 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Label, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{Comparison, Identity};
+use crate::identity::{Comparison, Identity, OwnerId};
+use crate::placement::RelayList;
 use crate::stopwatch::Reading;
 use crate::{Handle, admin, transaction};
 
@@ -32,6 +33,8 @@ pub enum Request<T = transaction::Request> {
     /// A change, with the count of the name that it is to, or nothing at first. It is carried out only while the name has that
     /// count, and raises it. Otherwise it gets [`Refusal::Recount`]. So a server that reads it late does nothing.
     Counted(Option<u64>, Change),
+    /// As `Compare`, from a client that may reach the owner by several links. A relay serves no other.
+    CompareVia(DatabaseId, #[serde(deserialize_with = "crate::bounded::list")] Vec<transaction::Snapshot>),
 }
 
 /// A request that may change a name or a database, and is no part of a transaction.
@@ -89,6 +92,10 @@ pub enum Answer {
     Compared(Comparison),
     /// Sent under the id of no request, ahead of a link's first answer and then of one every few seconds.
     Stopwatch(Reading),
+    /// For [`Request::CompareVia`]. The link's steps are answered only under this owner, until it compares again.
+    ComparedBy(Comparison, OwnerId),
+    /// Sent under the id of no request, to a client that uses a database with relays: at each change, and every few seconds.
+    Relays(DatabaseId, RelayList),
 }
 
 impl From<transaction::Answer> for Answer {
@@ -156,6 +163,9 @@ pub enum Refusal {
     /// Tell the user to write in the other region.
     #[error("this cluster is read-only, since it follows another or has been replaced by its follower")]
     ReadOnly,
+    /// Ask another relay, or this one again in a moment.
+    #[error("the relay does not hear from the database's owner")]
+    Detached,
 }
 
 /// What a server has too much of.

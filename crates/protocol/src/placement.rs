@@ -1,5 +1,7 @@
 //! How full a server is, and why each of its databases is there.
 
+use std::time::Duration;
+
 use pagefold_format::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -31,4 +33,28 @@ pub struct DatabasePlacement {
     pub why: Option<String>,
     /// Whether an operator has put it there.
     pub is_assigned: bool,
+}
+
+/// The relays that a database's clients are to use in its owner's place. It is advice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayList {
+    /// A later list has a higher one.
+    pub edition: u64,
+    /// Those that are serving.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub relays: Vec<ListedRelay>,
+}
+
+/// One of those.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedRelay {
+    /// The address under which the cluster knows it.
+    pub address: String,
+    /// The same for two that are in one rack, or else on one machine.
+    pub fault_domain: u32,
+}
+
+impl RelayList {
+    /// A server repeats it this often to a client that is at work.
+    pub const REPEATED_EVERY: Duration = Duration::from_secs(5);
 }

@@ -49,6 +49,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Cluster(crate::admin::Cluster::Region(
                 region::Request::Attest(_) | region::Request::Attested,
             )) => ProtocolVersion::V7,
+            Self::CompareVia(..) => ProtocolVersion::V7,
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
             Self::Counted(_, change) => change.uncounted::<T>().since(),
             _ => ProtocolVersion::OLDEST,
@@ -98,6 +99,7 @@ impl Answer {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
         match self {
+            Self::ComparedBy(..) | Self::Relays(..) => ProtocolVersion::V7,
             Self::Admin(crate::admin::Answer::Unfinished(..)) => ProtocolVersion::V7,
             Self::Admin(crate::admin::Answer::Region(region::Answer::Attested(_))) => ProtocolVersion::V7,
             _ => ProtocolVersion::OLDEST,
@@ -108,7 +110,7 @@ impl Answer {
 impl Refusal {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
-        ProtocolVersion::OLDEST
+        if *self == Self::Detached { ProtocolVersion::V7 } else { ProtocolVersion::OLDEST }
     }
 
     /// This refusal, as a client of `version` can understand it. One that lacks it gets the words.

@@ -123,7 +123,7 @@ impl Mandate {
 fn is_retried(refusal: &Refusal) -> bool {
     use Refusal::*;
     match refusal {
-        NotOwner | Ailing(_) | Later(_) | Abandoned | NoRoom | Recount(_) | AwaitingHolder => true,
+        NotOwner | Ailing(_) | Later(_) | Abandoned | NoRoom | Recount(_) | AwaitingHolder | Detached => true,
         Crowded(..) => false,
         Unavailable(_) | NoDatabase | ReadOnly | OutOfRange(_) | Invalid(_) | Denied(_) | Overloaded
         | Damaged(_) => false,

@@ -7,7 +7,7 @@ use pagefold_format::Version;
 use tokio::time::Instant;
 
 use crate::owner::Owner;
-use crate::ownership::{Appointment, Arrival};
+use crate::ownership::{Appointment, Arrival, Successor};
 use crate::placement::{Demand, ServerKey, UNTIL_MEASURED, smooth};
 
 /// A database comes into use with requests in so many of eight seconds, and goes out of use after a minute without any.
@@ -21,6 +21,8 @@ const PEAK_KEPT: f32 = 0.994;
 pub struct Tracker {
     pub arrival: Arrival,
     pub standby: Option<Appointment>,
+    /// Its relays that are serving.
+    pub relays: Vec<Successor>,
     pub moving_to: Option<ServerKey>,
     /// From when its stay counts.
     settles: Instant,
@@ -50,6 +52,7 @@ impl Tracker {
         Self {
             arrival,
             standby: None,
+            relays: Vec::new(),
             moving_to: None,
             settles: Instant::now(),
             requests: 0,
@@ -115,6 +118,11 @@ impl Tracker {
 
     pub fn is_in_use(&self) -> bool {
         self.is_in_use
+    }
+
+    /// Whether it has had a request in the last minute.
+    pub fn was_asked_lately(&self) -> bool {
+        self.active != 0
     }
 
     /// Whether it has had no request for a minute, and nothing is planned for it.

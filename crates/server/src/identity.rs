@@ -163,6 +163,10 @@ impl Run {
         }
     }
 
+    pub fn id(&self) -> ServerId {
+        self.id
+    }
+
     pub fn number(&self) -> u64 {
         self.id.run
     }

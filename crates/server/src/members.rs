@@ -150,6 +150,10 @@ impl Members {
         }
     }
 
+    pub fn date(&self) -> Timestamp {
+        self.clock.wall()
+    }
+
     pub fn own_cache(&self, address: &str) -> cache::OwnCache {
         cache::OwnCache::new(self.archive.cache_folder(), address.into())
     }

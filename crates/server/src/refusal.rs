@@ -40,7 +40,7 @@ pub fn for_tenant(mut refusal: Refusal) -> Refusal {
             (why[..length].to_owned(), why)
         }
         NotOwner | Abandoned | NoDatabase | Overloaded | NoRoom | Recount(_) | Crowded(..)
-        | AwaitingHolder | ReadOnly => return refusal,
+        | AwaitingHolder | ReadOnly | Detached => return refusal,
     };
     let second = SystemClock.steady().as_secs() + 1;
     if LAST_LOGGED.swap(second, Relaxed) != second {

@@ -23,7 +23,7 @@ use crate::node::Node;
 use crate::owner::TurnSettings;
 use crate::sole_use::SoleUse;
 use crate::whereabouts::Places;
-use crate::{Usage, gauge, monitor, net};
+use crate::{RelayCount, Usage, gauge, monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -190,6 +190,11 @@ impl Server {
     /// Names the rack that this server's machine is in, so that its databases get standbys in others.
     pub fn set_rack(&self, rack: String) {
         *self.node.heartbeat.rack.lock() = Some(rack);
+    }
+
+    /// Says how many relays its databases get.
+    pub fn set_relay_count(&self, count: RelayCount) {
+        *self.node.handovers.relay_count.lock() = count;
     }
 
     /// Numbers its leases from this id on. Whoever has chosen that may delete them once this process has ended.

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use futures::FutureExt;
 use pagefold_client::RENEW_AFTER;
 use pagefold_cluster::Surroundings;
-use pagefold_server::{CommitStores, Config, DiskCache, Examiner, Options, Places, Server};
+use pagefold_server::{CommitStores, Config, DiskCache, Examiner, Options, Places, RelayCount, Server};
 use pagefold_store::{Cells, Embedded, Etcd, Objects, files, space};
 
 use super::machine_metrics;
@@ -73,6 +73,9 @@ pub struct Args {
     /// The id from which to number this process's leases, so that the supervisor can revoke them once it has ended
     #[arg(long, env = "PAGEFOLD_FIRST_LEASE", hide = true, requires = "supervisor")]
     first_lease: Option<u64>,
+    /// Give each database that is in use this many relays, whatever its load; 0 for none at all
+    #[arg(long, value_name = "COUNT", env = "PAGEFOLD_RELAYS", value_parser = clap::value_parser!(u8).range(..=64))]
+    relays: Option<u8>,
     // 0 turns waiting off, so that a seeded test can pause a writer and validation meets more collisions. No
     // gain in speed is claimed. It is not the default because writers then conflict where they could have
     // waited. Use it in such tests. See journal/serial-replay.md.
@@ -124,7 +127,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
         let (probe_socket, first_lease) = (args.probe_socket.clone(), args.first_lease);
-        let (rack, link_speed) = (args.rack.clone(), args.link_speed);
+        let (rack, link_speed, relays) = (args.rack.clone(), args.link_speed, args.relays);
         let surroundings = args.surroundings();
         let unchecked = args.etcd.get(usize::from(args.home)).filter(|_| !args.etcd_is_supervised).cloned();
         let (own_disk, config) = (args.supervisor.is_none().then(|| args.data.clone()), args.config()?);
@@ -144,6 +147,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         server.examine_with(examiner(surroundings, server.address().into(), warning));
         metrics.map(|address| server.monitor(address, add_metrics)).transpose()?;
         rack.into_iter().for_each(|rack| server.set_rack(rack));
+        relays.into_iter().for_each(|count| server.set_relay_count(RelayCount::Fixed(count.into())));
         link_speed.into_iter().for_each(|speed| server.set_link_speed(speed.as_u64()));
         first_lease.into_iter().for_each(|id| server.set_first_lease(id));
         if let Some(socket) = probe_socket {

@@ -42,7 +42,8 @@
 //! | `complaint/<database>` | the database's group | the last such complaint of a read token that was passed on |
 //! | `marked` | every group | a time that no watermark goes beyond |
 //! | `standby/<database>` | the database's group | who follows it, to take it over warm |
-//! | `invite/<hash>/<database>` | a server's home group | a letter to it, until it has read that; see `ownership::inbox` |
+//! | `relays/<database>` | the database's group | who relays it; see `roster` |
+//! | `invite/<hash>/<database>`, and `…/relay` | a server's home group | a letter to it, until it has read that; see `ownership::inbox` |
 //! | `placed/<database>` | the database's group | where an operator has put it, and why it last moved |
 
 mod encoding;

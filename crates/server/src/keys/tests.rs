@@ -61,6 +61,8 @@ fn records_keep_their_bytes() {
     check_tagged::<crate::echoes::Echo>(ProtocolVersion::V5, "echo");
     check_tagged::<crate::seeding::Witnessed>(ProtocolVersion::V5, "witnessed");
     check_tagged::<pagefold_protocol::region::Attested>(ProtocolVersion::V7, "region-attested");
+    check_tagged::<crate::roster::Roster>(ProtocolVersion::V7, "relays");
+    check_tagged::<crate::ownership::Letter>(ProtocolVersion::V7, "letter");
     check_tagged::<crate::region::Record>(ProtocolVersion::V5, "region");
     check_tagged::<crate::region::StoredTies>(ProtocolVersion::V6, "region-recovered");
     check_tagged::<Vec<String>>(ProtocolVersion::V5, "reached");

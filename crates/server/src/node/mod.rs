@@ -38,12 +38,13 @@ use crate::owner::{Owner, TurnSettings};
 use crate::owner_table::OwnerTable;
 use crate::ownership::{
     Acquired, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests,
-    keep_reading_arrivals, keep_reading_letters, keep_standbys,
+    keep_reading_arrivals, keep_reading_letters, keep_relays, keep_standbys,
 };
 use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
 use crate::region::Region;
 use crate::restarts::Restarts;
 use crate::retirement::keep_deleting_late_copies;
+use crate::roster::Rosters;
 use crate::seeding::Seeder;
 use crate::served::UnownedTable;
 use crate::tenant::Tenants;
@@ -84,6 +85,7 @@ pub struct Node {
     pub borrowers: Borrowers,
     pub calls: Calls,
     pub standbys: Arc<Standbys>,
+    pub rosters: Rosters,
     /// Its pack store, if that is checked for being the cluster's.
     pub marked: Arc<OnceLock<Arc<Marked>>>,
     restarts: Arc<Restarts>,
@@ -186,6 +188,7 @@ impl Node {
             tenants: Tenants::default(),
             quarantine: Quarantine::default(),
             calls: Calls::default(),
+            rosters: Rosters::default(),
             acquired: Acquired::default(),
             marked,
             restarts,
@@ -290,6 +293,7 @@ impl Node {
                     .boxed(),
             ),
             ("appointments", keep_standbys(&self.handovers).boxed()),
+            ("relays", keep_relays(&self.handovers, &self.rosters).boxed()),
             ("letters", keep_reading_letters(&self).boxed()),
             ("release_requests", keep_answering_release_requests(&self).boxed()),
             ("watermarks", watermarks.keep_raising().boxed()),

@@ -9,9 +9,11 @@ use futures::FutureExt;
 use pagefold_access::Access;
 use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::admin::{self, Cluster, Manage};
-use pagefold_protocol::frame::Frame;
-use pagefold_protocol::identity::ProcessId;
-use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, region, transaction};
+use pagefold_protocol::frame::{self, Frame};
+use pagefold_protocol::identity::{Comparison, OwnerId, ProcessId};
+use pagefold_protocol::{
+    Answer, Change, Handle, ProtocolVersion, Refusal, Request, Response, region, transaction,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -27,6 +29,7 @@ use crate::owner::Owner;
 use crate::owner_table::OwnerEntry;
 use crate::reply::{Peer, Reply};
 use crate::request::{CommitStep, Notice, Owed, Profile, Read, Sought, Step, Turn, WAITING_BYTES, Wait};
+use crate::roster::Told;
 use crate::served::{Served, Unowned};
 use crate::sight::Bound;
 use crate::throttle::{give_way, measure};
@@ -67,6 +70,8 @@ pub struct ClientSession {
     /// What it has read from without an owner.
     unowned: BTreeMap<DatabaseId, Weak<Served>>,
     compared: Arc<Compared>,
+    /// What it has been told of relays.
+    told: Told,
     /// Whether the request in hand has passed others that are held back.
     is_out_of_turn: bool,
     /// When the owners are next to hear that a long request is still coming.
@@ -94,6 +99,7 @@ impl ClientSession {
             owner_entries: Arc::default(),
             unowned: BTreeMap::new(),
             compared: Arc::default(),
+            told: Told::default(),
             is_out_of_turn: false,
             next_progress: Instant::now(),
         }
@@ -130,7 +136,12 @@ impl ClientSession {
                 let fitness = self.probe(database, length, &mut reply);
                 reply.send(fitness.map(|()| Answer::Done));
             }
-            Request::Compare(database, seen) => self.compare(database, seen, length, reply),
+            Request::Compare(database, seen) => {
+                self.compare(database, seen, length, reply, |it, _| Answer::Compared(it))
+            }
+            Request::CompareVia(database, seen) => {
+                self.compare(database, seen, length, reply, Answer::ComparedBy)
+            }
             Request::Manage(database, request) => self.manage(database, request, Uncounted, length, reply),
             Request::Cluster(request) => self.answer(request, Uncounted, length, reply),
             Request::Counted(count, Change::Manage(database, request)) => {
@@ -148,6 +159,7 @@ impl ClientSession {
         match request {
             Request::Cluster(Cluster::Route { .. } | Cluster::RouteHolder { .. })
             | Request::Compare(..)
+            | Request::CompareVia(..)
             | Request::Probe(_) => true,
             Request::Transaction(_, _, Reclaim(_) | Renew | ConfirmReservation) => true,
             Request::Transaction(database, handle, PredicateLock(_)) => {
@@ -188,6 +200,7 @@ impl ClientSession {
             return reply.refuse(refusal);
         }
         entry.inspect(|entry| entry.count_request());
+        self.tell_of_relays(database, reply.version);
         reply.traffic.insert(served.traffic.clone()).request_bytes.fetch_add(length as u64, Relaxed);
         if let Step::Read(Read::Begin { .. }) = step {
             served.traffic.reads.fetch_add(1, Relaxed);
@@ -218,6 +231,16 @@ impl ClientSession {
         if profile.begins { self.admission_queue.enter(arrival) } else { arrival.proceed() }
     }
 
+    /// For a client that has been admitted to a database.
+    fn tell_of_relays(&mut self, database: DatabaseId, version: ProtocolVersion) {
+        if version >= ProtocolVersion::V7
+            && let Some(list) = self.node.rosters.news(database, &mut self.told)
+        {
+            let news: Response = Ok(Answer::Relays(database, list));
+            self.peer.send(&frame::encode(frame::ONE_WAY, &news).expect("a list fits in a frame"));
+        }
+    }
+
     fn pin(
         &mut self,
         database: DatabaseId,
@@ -244,6 +267,7 @@ impl ClientSession {
         seen: Vec<transaction::Snapshot>,
         length: usize,
         mut reply: Reply,
+        answer: fn(Comparison, OwnerId) -> Answer,
     ) {
         let Some(entry) = self.owner_entry(database) else {
             let refusal = self.not_owned(database, &mut reply);
@@ -255,15 +279,16 @@ impl ClientSession {
         if let Err(refusal) = self.admit(Some(&owner.served), None, profile, length, &mut reply) {
             return reply.refuse(refusal);
         }
+        let id = OwnerId { server: self.node.run.id(), epoch: owner.history().epoch() };
         // As a rule it takes no I/O, and a holder that is reclaiming its lock must not wait for room or behind chores.
         if let Some(comparison) = compared.compare(&owner, &seen).now_or_never() {
-            return reply.send(comparison.map(Answer::Compared));
+            return reply.send(comparison.map(|it| answer(it, id)));
         }
         let profile =
             Profile { bytes: WAITING_BYTES + size_of_val(&seen[..]), wait: Wait::ForData, ..profile };
         match self.admit(Some(&owner.served), None, profile, length, &mut reply) {
             Ok(()) => self.start_chore((Kind::Other, self.group_of(database)), reply, async move |_, _| {
-                compared.compare(&owner, &seen).await.map(Answer::Compared)
+                compared.compare(&owner, &seen).await.map(|it| answer(it, id))
             }),
             Err(refusal) => reply.refuse(refusal),
         }

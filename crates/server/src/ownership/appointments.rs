@@ -81,7 +81,9 @@ async fn review(handovers: &Handovers, entry: &OwnerEntry, duty: Option<Duty>) -
         let is_following = report.is_some_and(|it| it.follows.iter().any(|(id, _)| *id == entry.id()));
         // After an outage of the commit store nobody has reported lately, and that says nothing of the standby.
         let is_excused = made.elapsed() < STALE && report.is_some() || !planner.members.is_in_touch();
-        if is_following || is_excused {
+        let relays = entry.tracker.lock().relays.clone();
+        let is_in_place = relays.is_empty() || relays.iter().any(|it| it.address == server.address);
+        if (is_following || is_excused) && is_in_place {
             return if *given == duty { Ok(()) } else { handovers.invite(entry, server, duty).await };
         }
     }
@@ -96,7 +98,12 @@ async fn review(handovers: &Handovers, entry: &OwnerEntry, duty: Option<Duty>) -
 impl Handovers {
     pub(super) async fn choose_standby(&self, entry: &OwnerEntry, avoid: Option<&str>) -> Option<Successor> {
         let demand = entry.tracker.lock().demand(&entry.owner, self.planner.groups.number_of(entry.id()));
-        self.planner.choose_standby(&demand, &self.heartbeat.server(), avoid).await
+        let (owner, relays) = (self.heartbeat.server(), entry.tracker.lock().relays.clone());
+        if relays.is_empty() {
+            return self.planner.choose_standby(&demand, &owner, avoid).await;
+        }
+        // A relay has the pages in memory, and the others are attached to it the sooner.
+        self.planner.choose_among(&demand, &owner, relays).await
     }
 
     /// Gives the duty of a database's standby, if it has one, to another server.

@@ -8,12 +8,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::failures::Failures;
 use super::planner::Successor;
 use super::standby::{Beats, Duty, Standby};
-use super::{OwnershipRecord, OwnershipState, Placed, Planner};
+use super::{OwnershipRecord, OwnershipState, Placed, Planner, RelayCount};
 use crate::heartbeat::Heartbeat;
 use crate::owner::{Owner, Suspension};
 use crate::owner_table::{OwnerEntry, OwnerTable};
@@ -45,6 +46,7 @@ pub struct Handovers {
     pub(super) planner: Arc<Planner>,
     pub(super) owners: Arc<OwnerTable>,
     pub(super) heartbeat: Arc<Heartbeat>,
+    pub relay_count: Mutex<RelayCount>,
     pub(super) failures: Failures,
     /// The takeovers and releases under way. A database has one at a time, and it says whether it is now this server's.
     pub(super) takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
@@ -75,7 +77,8 @@ impl Drop for Moving<'_> {
 
 impl Handovers {
     pub fn new(planner: Arc<Planner>, owners: Arc<OwnerTable>, heartbeat: Arc<Heartbeat>) -> Self {
-        Self { planner, owners, heartbeat, failures: Failures::default(), takeovers: SingleFlight::default() }
+        let (relay_count, failures, takeovers) = Default::default();
+        Self { planner, owners, heartbeat, relay_count, failures, takeovers }
     }
 
     /// Carries out `pagefold move`.
@@ -107,6 +110,8 @@ impl Handovers {
         };
         let outcome = match task {
             Task::Move(reason) => self.hand_over(&entry, &other, reason).await,
+            // One of those stands by.
+            Task::AppointStandby if !entry.tracker.lock().relays.is_empty() => Ok(()),
             Task::AppointStandby => {
                 let Ok(_appointing) = timeout(STARVED_TIMEOUT, entry.appointing.lock()).await else { return };
                 self.replace_standby(&entry, &other).await

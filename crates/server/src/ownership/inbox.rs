@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::planner::Successor;
+use super::relays::relay_while_named;
 use super::standby::Duty;
 use crate::groups::Group;
 use crate::keys::Key;
@@ -21,7 +22,7 @@ use crate::placement::Task;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const LETTERS_AT_ONCE: usize = 64;
 
-/// A later letter about the same database replaces it.
+/// A later letter about the same database replaces it, unless just one of the two is for a relay.
 #[derive(Serialize, Deserialize)]
 pub struct Letter {
     database: DatabaseId,
@@ -36,16 +37,23 @@ pub enum Subject {
     Invitation(Duty),
     /// From the planner to the owner, with the other server that it concerns.
     Order { task: Task, address: String, home: u16 },
+    /// From the database's owner, to a server that its roster names.
+    Relay,
 }
 
 /// A server's letter about a database, or the prefix of all its letters.
-fn key<'a>(home: &'a Group, server: &str, database: Option<DatabaseId>) -> Key<'a, Letter> {
-    let database = database.map(|database| database.to_string()).unwrap_or_default();
-    Key::new(&home.records, format!("invite/{:016x}/{database}", position(server)))
+fn key<'a>(home: &'a Group, server: &str, letter: Option<&Letter>) -> Key<'a, Letter> {
+    let rest = match letter {
+        Some(Letter { database, subject: Some(Subject::Relay) }) => format!("{database}/relay"),
+        Some(Letter { database, .. }) => database.to_string(),
+        None => String::new(),
+    };
+    Key::new(&home.records, format!("invite/{:016x}/{rest}", position(server)))
 }
 
 pub async fn send(to: &Successor, database: DatabaseId, subject: Subject) -> Result<(), Refusal> {
-    key(&to.home, &to.address, Some(database)).set(Some(&Letter { database, subject: Some(subject) })).await
+    let letter = Letter { database, subject: Some(subject) };
+    key(&to.home, &to.address, Some(&letter)).set(Some(&letter)).await
 }
 
 /// Does what a server's letters say, until it is cancelled.
@@ -64,10 +72,10 @@ pub async fn keep_reading(node: &Arc<Node>) {
 }
 
 async fn read(node: &Arc<Node>, tasks: &mut JoinSet<()>) -> Result<(), Refusal> {
-    let key = |database| key(&node.members.home, &node.address, database);
-    for Letter { database, subject } in key(None).following_within(&key(None), LETTERS_AT_ONCE).await? {
-        key(Some(database)).set(None).await?;
-        let node = node.clone();
+    let all = key(&node.members.home, &node.address, None);
+    for letter in all.following_within(&all, LETTERS_AT_ONCE).await? {
+        key(&node.members.home, &node.address, Some(&letter)).set(None).await?;
+        let (Letter { database, subject }, node) = (letter, node.clone());
         tasks.spawn(async move {
             match subject.unwrap_or(Subject::Invitation(Duty::Succeed)) {
                 Subject::Invitation(duty) => {
@@ -77,6 +85,7 @@ async fn read(node: &Arc<Node>, tasks: &mut JoinSet<()>) -> Result<(), Refusal> 
                         node.standbys.forget(database);
                     }
                 }
+                Subject::Relay => Box::pin(relay_while_named(&node, database)).await,
                 Subject::Order { task, address, home } => {
                     let Some(home) = node.groups.numbered(home) else { return };
                     Box::pin(node.handovers.obey(database, task, Successor { address, home })).await;

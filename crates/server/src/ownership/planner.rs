@@ -144,6 +144,30 @@ impl Planner {
         Some(Successor { address: standby.address.clone(), home: self.groups.numbered(standby.key.home)? })
     }
 
+    /// The servers of some pools, from samples of up to this age.
+    pub async fn servers_of(&self, homes: impl IntoIterator<Item = u16>, age: Duration) -> Vec<Server> {
+        let homes = BTreeSet::from_iter(homes).into_iter().filter_map(|number| self.groups.numbered(number));
+        let read = async |home: Arc<Group>| {
+            _ = timeout(TO_READ_OTHER_POOL, self.members.servers(&home, age)).await;
+            self.members.known_servers(&home)
+        };
+        join_all(homes.map(read)).await.concat()
+    }
+
+    /// The best standby among a database's relays.
+    pub async fn choose_among(
+        &self,
+        demand: &Demand,
+        owner: &Server,
+        relays: Vec<Successor>,
+    ) -> Option<Successor> {
+        let mut servers =
+            self.servers_of(Vec::from_iter(relays.iter().map(|it| it.home.number)), HEARTBEAT).await;
+        servers.retain(|server| relays.iter().any(|it| it.address == server.address));
+        let standby = choice::standby_for(demand, owner, &servers)?;
+        relays.into_iter().find(|it| it.address == standby.address)
+    }
+
     /// The server with this address, if it has reported lately.
     pub async fn find_successor(&self, address: &str) -> Result<Option<Successor>, Refusal> {
         let (groups, mut failure) = (self.groups.all(), None);

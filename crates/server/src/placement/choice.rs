@@ -17,7 +17,7 @@ const LIGHT: f32 = 0.05;
 const OVERFULL: f32 = 1.1;
 /// Servers whose fullness differs by less count as equal. Otherwise hundreds of databases that are placed at once would all
 /// go to the same one.
-const ALIKE: f32 = 0.3;
+pub(super) const ALIKE: f32 = 0.3;
 
 /// An owner for a database that has none, and that last used so many cores.
 pub fn owner_for<'a>(
@@ -166,6 +166,6 @@ impl<'a> Pledges<'a> {
 }
 
 /// A number between 0 and 1 that looks random, and on which all servers agree.
-fn lot(database: DatabaseId, server: &Server) -> f32 {
+pub(super) fn lot(database: DatabaseId, server: &Server) -> f32 {
     ((xxh3_64_with_seed(server.address.as_bytes(), database.0) >> 41) + 1) as f32 / (1 << 23) as f32
 }

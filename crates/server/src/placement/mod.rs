@@ -9,6 +9,7 @@ mod assessment;
 pub mod choice;
 mod growth;
 mod plan;
+pub mod relaying;
 mod relief;
 mod report;
 mod round;

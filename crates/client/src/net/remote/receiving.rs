@@ -93,7 +93,7 @@ impl Remote {
                 link.note_fitness(self.route.group(), Err(reason.clone()));
                 Outcome::Again(Retry::Outage(reason))
             }
-            Err(refusal @ Refusal::NotOwner) => {
+            Err(refusal @ (Refusal::NotOwner | Refusal::Detached)) => {
                 self.lineage().doubt(link);
                 self.route.disown(link);
                 Outcome::Again(Retry::Outage(refusal.to_string()))

@@ -1,0 +1,277 @@
+//! Seeing to it that each of a server's databases has the relays that it should, and being one for others.
+//!
+//! [`placement`](crate::placement) says how many and which. This keeps the [`Roster`] and sends the letters.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagefold_format::DatabaseId;
+use pagefold_protocol::{ProtocolVersion, Refusal};
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::inbox::{self, Subject};
+use super::planner::Successor;
+use super::{Handovers, OwnershipRecord};
+use crate::members::{HEARTBEAT, LONGEST_BEAT};
+use crate::node::Node;
+use crate::owner_table::OwnerEntry;
+use crate::placement::{Server, relaying};
+use crate::roster::{Kept, Part, Post, PostState, Roster, Rosters};
+
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
+/// How often a relay reads the roster.
+const READ_EVERY: Duration = Duration::from_secs(1);
+/// One that is not attached is invited this often, since it may have been restarted.
+const INVITE_EVERY: Duration = Duration::from_secs(2);
+/// One that has lost its owner stays on the clients' list for the first of these, which covers a failover. After the second it
+/// is replaced.
+const UNLISTED_AFTER: Duration = Duration::from_millis(1500);
+const REPLACED_AFTER: Duration = Duration::from_secs(5);
+/// How long a new one may take to attach.
+const TO_WARM_UP: Duration = Duration::from_secs(60);
+/// How long one that is leaving goes on serving. By then every client that is at work has heard.
+const TO_DRAIN: Duration = Duration::from_secs(5);
+/// A server that was replaced is the last choice for so long.
+const AVOIDED_FOR: Duration = Duration::from_secs(120);
+/// When many databases come into use at once, so many get their first relays at each review.
+const NEW_AT_ONCE: usize = 2;
+
+/// How many relays a server gives its databases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RelayCount {
+    /// No relays.
+    #[default]
+    None,
+    /// So many for each that is in use, whatever its load.
+    Fixed(usize),
+}
+
+/// What an owner remembers of one database's relays.
+struct Team<'a> {
+    entry: Arc<OwnerEntry>,
+    kept: Kept<'a>,
+    /// As it is stored, unless it has to be read.
+    roster: Option<Option<Roster>>,
+    watches: BTreeMap<String, Watch>,
+    avoided: BTreeMap<String, Instant>,
+    formed: Instant,
+}
+
+/// The times of one post.
+struct Watch {
+    /// When it was last seen attached, was appointed, or began to leave.
+    since: Instant,
+    has_served: bool,
+    invited: Option<Instant>,
+}
+
+impl Watch {
+    fn new(has_served: bool) -> Self {
+        Self { since: Instant::now(), has_served, invited: None }
+    }
+}
+
+/// Looks after the relays of this server's databases, until it is cancelled.
+pub async fn keep_relays(handovers: &Handovers, rosters: &Rosters) {
+    let (mut teams, planner) = (BTreeMap::<DatabaseId, Team<'_>>::new(), &handovers.planner);
+    loop {
+        sleep(REVIEW_EVERY).await;
+        teams.retain(|_, team| team.entry.is_serving() && !team.is_disbanded());
+        let is_possible = planner.has_fast_failover()
+            && planner.groups.upgrade().is_complete(ProtocolVersion::V7)
+            && handovers.owners.accepting().is_ok();
+        if !is_possible {
+            continue;
+        }
+        let (count, mut new) = (*handovers.relay_count.lock(), 0..NEW_AT_ONCE);
+        for entry in handovers.owners.lively_entries() {
+            // The last owner's relays come by themselves.
+            if !teams.contains_key(&entry.id())
+                && (!attached(&entry).is_empty() || first_count(count, &entry) > 0 && new.next().is_some())
+            {
+                teams.extend(
+                    rosters.keep(entry.id(), Part::Owner).map(|it| (entry.id(), Team::new(entry, it))),
+                );
+            }
+        }
+        let review = async |team: &mut Team<'_>| {
+            if let Err(refusal) = team.review(handovers, count).await {
+                tracing::debug!(database = %team.entry.id(), %refusal, "will try again to appoint relays");
+            }
+        };
+        join_all(teams.values_mut().map(review)).await;
+    }
+}
+
+fn attached(_entry: &OwnerEntry) -> Vec<String> {
+    Vec::new()
+}
+
+/// How many relays a database should get, if it has none.
+fn first_count(count: RelayCount, entry: &OwnerEntry) -> usize {
+    match count {
+        RelayCount::Fixed(count) if entry.tracker.lock().was_asked_lately() => count,
+        RelayCount::Fixed(_) | RelayCount::None => 0,
+    }
+}
+
+impl<'a> Team<'a> {
+    fn new(entry: Arc<OwnerEntry>, kept: Kept<'a>) -> Self {
+        let (roster, watches, avoided) = Default::default();
+        Self { entry, kept, roster, watches, avoided, formed: Instant::now() }
+    }
+
+    fn is_disbanded(&self) -> bool {
+        self.roster == Some(None) && self.formed.elapsed() > REPLACED_AFTER
+    }
+
+    async fn review(&mut self, handovers: &Handovers, count: RelayCount) -> Result<(), Refusal> {
+        let (planner, database) = (&handovers.planner, self.entry.id());
+        let group = planner.groups.of(database).await?;
+        let key = Roster::key(&group, database);
+        let old = match self.roster.take() {
+            Some(known) => known,
+            None => key.get().await?,
+        };
+        let mut posts = old.iter().flat_map(|it| it.posts.clone()).collect::<Vec<_>>();
+        posts.retain(|it| it.address != planner.address);
+
+        let mut homes = Vec::from_iter(posts.iter().map(|it| it.home));
+        homes.extend([group.number, planner.members.home.number]);
+        let servers = planner.servers_of(homes, HEARTBEAT).await;
+        let attached = attached(&self.entry);
+        // After an outage of the commit store nobody has reported lately, and that says nothing of a relay.
+        let is_up = |post: &Post| {
+            servers.iter().any(|it| it.address == post.address) || !planner.members.is_in_touch()
+        };
+        posts.retain_mut(|post| self.follow(post, attached.contains(&post.address), is_up(post)));
+        self.resize(&mut posts, handovers, count, &servers);
+
+        let mut new = old.clone();
+        if old.as_ref().map_or(&[][..], |it| &it.posts) != posts {
+            // By the date, so that it also rises over a roster that was deleted.
+            let edition = planner.members.date().0.max(old.as_ref().map_or(0, |it| it.edition) + 1);
+            new = (!posts.is_empty()).then(|| Roster { edition, posts: posts.clone() });
+            let (owned, ownership) =
+                (OwnershipRecord::key(&group, database), Some(self.entry.owner.ownership()));
+            let swaps = [key.change(old.as_ref(), new.as_ref()), owned.change(ownership, ownership)];
+            if !group.records.swap_all(&swaps).await? {
+                return Ok(());
+            }
+            let relays = Vec::from_iter(posts.iter().map(|it| (&it.address, it.state)));
+            tracing::info!(database = %self.entry.owner.ownership().listing.name, ?relays, "changed relays");
+        }
+        self.kept.set(new.clone().unwrap_or_default());
+        self.roster = Some(new);
+        self.watches.retain(|address, _| posts.iter().any(|it| it.address == *address));
+
+        let successor = |post: &Post| {
+            Some(Successor { address: post.address.clone(), home: planner.groups.numbered(post.home)? })
+        };
+        let serving = posts.iter().filter(|it| it.state == PostState::Serving);
+        self.entry.tracker.lock().relays = serving.filter_map(successor).collect();
+        for post in posts.iter().filter(|it| it.state == PostState::Warming) {
+            let watch = self.watches.entry(post.address.clone()).or_insert_with(|| Watch::new(false));
+            if let Some(server) = successor(post)
+                && watch.invited.is_none_or(|it| it.elapsed() > INVITE_EVERY)
+            {
+                watch.invited = Some(Instant::now());
+                inbox::send(&server, database, Subject::Relay).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings a post's state up to date, and says whether it stays.
+    fn follow(&mut self, post: &mut Post, is_attached: bool, is_up: bool) -> bool {
+        let inherited = || Watch::new(post.state == PostState::Serving);
+        let watch = self.watches.entry(post.address.clone()).or_insert_with(inherited);
+        if post.state == PostState::Leaving {
+            return watch.since.elapsed() < TO_DRAIN;
+        } else if is_attached {
+            (*watch, post.state) = (Watch::new(true), PostState::Serving);
+        } else if watch.since.elapsed() > UNLISTED_AFTER {
+            post.state = PostState::Warming;
+        }
+        let stays =
+            watch.since.elapsed() < if watch.has_served || !is_up { REPLACED_AFTER } else { TO_WARM_UP };
+        if !stays {
+            self.avoided.insert(post.address.clone(), Instant::now());
+        }
+        stays
+    }
+
+    /// Adds posts, or has some leave.
+    fn resize(
+        &mut self,
+        posts: &mut Vec<Post>,
+        handovers: &Handovers,
+        count: RelayCount,
+        servers: &[Server],
+    ) {
+        let staying = |posts: &[Post]| {
+            let stays = |it: &&Post| it.state != PostState::Leaving;
+            Vec::from_iter(posts.iter().filter(stays).map(|it| it.address.clone()))
+        };
+        let present = staying(posts).len();
+        let wanted = match first_count(count, &self.entry) {
+            // A new owner has yet to be asked anything.
+            0 if self.formed.elapsed() < LONGEST_BEAT => present,
+            wanted => wanted,
+        };
+        if wanted == present {
+            return;
+        }
+        self.avoided.retain(|_, since| since.elapsed() < AVOIDED_FOR);
+        let group = handovers.planner.groups.number_of(self.entry.id());
+        let demand = self.entry.tracker.lock().demand(&self.entry.owner, group);
+        let (owner, avoided) = (handovers.heartbeat.server(), Vec::from_iter(self.avoided.keys().cloned()));
+        let field = relaying::Field { demand: &demand, owner: &owner, servers, avoided: &avoided };
+        for _ in present..wanted {
+            let taken = Vec::from_iter(posts.iter().map(|it| it.address.clone()));
+            posts.extend(field.best_to_add(&taken).map(|server| Post {
+                address: server.address.clone(),
+                home: server.key.home,
+                fault_domain: xxh3_64(server.fault_domain().as_bytes()) as u32,
+                state: PostState::Warming,
+            }));
+        }
+        for _ in wanted..present {
+            let worst = field.best_to_remove(&staying(posts)).cloned();
+            if let Some(post) = posts.iter_mut().find(|it| Some(&it.address) == worst.as_ref()) {
+                post.state = PostState::Leaving;
+                self.watches.insert(post.address.clone(), Watch::new(true));
+            }
+        }
+    }
+}
+
+/// Relays a database for as long as its roster names this server. It returns at once if that is being done already.
+pub async fn relay_while_named(node: &Arc<Node>, database: DatabaseId) {
+    let (Some(kept), Ok(group)) = (node.rosters.keep(database, Part::Relay), node.groups.of(database).await)
+    else {
+        return;
+    };
+    let is_named = async || {
+        let roster = Roster::key(&group, database).get().await?.unwrap_or_default();
+        let is_named = roster.post(&node.address).is_some();
+        kept.set(roster);
+        Ok::<_, Refusal>(is_named)
+    };
+    let dismissal = async {
+        // While the store is away, the owner could not have dismissed it.
+        while node.owners.accepting().is_ok() && is_named().await != Ok(false) {
+            sleep(READ_EVERY).await;
+        }
+    };
+    if is_named().await == Ok(true) {
+        tokio::select! {
+            biased;
+            () = dismissal => {}
+            () = std::future::pending() => {}
+        }
+    }
+}
