@@ -5,12 +5,45 @@ import glob
 import os
 import signal
 import subprocess
+import time
 
 children = []
 
 
+class Process(subprocess.Popen):
+    def send_signal(self, number):
+        """After SIGSTOP it returns once the process has stopped."""
+        super().send_signal(number)
+        if number == signal.SIGSTOP:
+            await_stop(self.pid)
+
+
+def await_stop(pid):
+    """The other threads go on, and answer requests, until the one that takes the signal is scheduled."""
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline and not set(thread_states(pid)) <= set("TtZX"):
+        time.sleep(0.001)
+
+
+def thread_states(pid):
+    for path in glob.glob(f"/proc/{pid}/task/*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(path) as stat:
+            yield stat.read().rpartition(") ")[2][:1]
+
+
+def freeze_group(leader):
+    """Stops a process and the others of its group, and waits for that."""
+    os.killpg(leader, signal.SIGSTOP)
+    family = [leader]
+    for pid in family:
+        family += kids(pid)
+        with contextlib.suppress(ProcessLookupError):
+            if os.getpgid(pid) == leader:
+                await_stop(pid)
+
+
 def spawn(words, **options):
-    process = subprocess.Popen([*map(str, words)], **options)
+    process = Process([*map(str, words)], **options)
     children.append(process)
     return process
 

@@ -11,6 +11,7 @@ import time
 
 from rig.applications import Shell, failed, serve
 from rig.connections import connect
+from rig.processes import freeze_group
 from rig.script import CONTROL, need, verdict
 
 os.environ["PAGEFOLD_TIMEOUT"] = "1"
@@ -22,7 +23,7 @@ connect("prices").executescript("""CREATE TABLE cold(v);
 app, attach = Shell("file:shop?vfs=pagefold"), ["ATTACH 'file:prices?vfs=pagefold' AS prices"]
 begin = ["BEGIN", "INSERT INTO log VALUES ('order')"]
 app.must(*(attach + begin if CONTROL else begin + attach), "SAVEPOINT item")
-os.killpg(server.pid, signal.SIGSTOP)
+freeze_group(server.pid)
 time.sleep(0.5)
 need(failed(app.sql("SELECT sum(length(v)) FROM cold")), "the read did not fail")
 os.killpg(server.pid, signal.SIGCONT)

@@ -12,6 +12,7 @@ from contextlib import suppress
 
 from rig.applications import Shell, serve
 from rig.connections import connect
+from rig.processes import freeze_group
 from rig.script import CONTROL, need, verdict
 
 os.environ["PAGEFOLD_TIMEOUT"] = "1"
@@ -26,7 +27,7 @@ db.execute("SELECT * FROM log").fetchall()
 has_failed = False
 with suppress(sqlite3.Error), db:
     db.execute("BEGIN"), db.execute("INSERT INTO log VALUES ('order')"), db.execute("SAVEPOINT item")
-    os.killpg(server.pid, signal.SIGSTOP)
+    freeze_group(server.pid)
     try:
         db.execute("SELECT sum(length(v)) FROM cold")
     except sqlite3.Error:

@@ -11,6 +11,7 @@ import time
 
 from rig.applications import Shell, failed, serve
 from rig.connections import connect
+from rig.processes import freeze_group
 from rig.script import CONTROL, need, verdict
 
 os.environ["PAGEFOLD_TIMEOUT"] = "1"
@@ -22,7 +23,7 @@ for _ in range(15):
     db.execute("WITH c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c LIMIT 2000) " + ADD)
 app, inner = Shell("file:shop?vfs=pagefold"), "item" if CONTROL else "work"
 app.must("SAVEPOINT work", "INSERT INTO log VALUES ('order')", "INSERT INTO notes VALUES ('a note')")
-os.killpg(server.pid, signal.SIGSTOP)
+freeze_group(server.pid)
 time.sleep(0.5)
 need(failed(app.sql(f"SAVEPOINT {inner}")), "the first item's savepoint did not fail")
 os.killpg(server.pid, signal.SIGCONT)

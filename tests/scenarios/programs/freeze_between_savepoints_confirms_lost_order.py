@@ -16,6 +16,7 @@ import time
 from rig.applications import local, serve, spawn, under_run
 from rig.connections import connect
 from rig.packages import PACKAGES
+from rig.processes import freeze_group
 from rig.script import CONTROL, TMP, need, verdict
 
 serve()
@@ -45,7 +46,7 @@ PROGRAM = """
 command = [*under_run(not CONTROL and "shop.db=shop"), PACKAGES + "/python/bin/python", "-c", textwrap.dedent(PROGRAM)]
 app = spawn(command, cwd=TMP, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 need(app.stdout.readline() == "thinking\n", "the program did not start")
-os.killpg(app.pid, signal.SIGSTOP)
+freeze_group(app.pid)
 time.sleep(4)
 try:
     db.execute("UPDATE stock SET n = n + 50")

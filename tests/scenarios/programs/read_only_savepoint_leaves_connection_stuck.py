@@ -10,6 +10,7 @@ import signal
 import time
 
 from rig.applications import Shell, failed, shop
+from rig.processes import freeze_group
 from rig.script import CONTROL, need, verdict
 
 os.environ["PAGEFOLD_WRITERS"] = "one"
@@ -17,7 +18,7 @@ db, inner = shop(), "item" if CONTROL else "work"
 db.execute("CREATE VIRTUAL TABLE notes USING fts5(text)")
 app = Shell("file:shop?vfs=pagefold")
 app.must("SAVEPOINT work", "INSERT INTO log VALUES ('order')", "INSERT INTO notes VALUES ('a note')")
-os.killpg(app.process.pid, signal.SIGSTOP)
+freeze_group(app.process.pid)
 time.sleep(4)
 db.execute("UPDATE stock SET n = n + 50")
 os.killpg(app.process.pid, signal.SIGCONT)

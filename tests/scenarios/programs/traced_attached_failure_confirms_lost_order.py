@@ -10,6 +10,7 @@ import time
 
 from rig.applications import Shell, failed, serve
 from rig.connections import connect
+from rig.processes import freeze_group
 from rig.script import CONTROL, need, verdict
 
 os.environ["PAGEFOLD_TIMEOUT"] = "1"
@@ -23,7 +24,7 @@ app.must("ATTACH 'file:prices?vfs=pagefold' AS prices", "SELECT * FROM log")
 if not CONTROL:
     app.do("db.set_trace_callback(len)")
 app.must("BEGIN", "INSERT INTO log VALUES ('order')", "SAVEPOINT item")
-os.killpg(server.pid, signal.SIGSTOP)
+freeze_group(server.pid)
 time.sleep(0.5)
 need(failed(app.sql("SELECT sum(length(v)) FROM cold")), "the read did not fail")
 os.killpg(server.pid, signal.SIGCONT)

@@ -10,6 +10,7 @@ import time
 
 from rig.applications import Shell, failed, serve
 from rig.connections import connect
+from rig.processes import freeze_group
 from rig.script import CONTROL, need, verdict
 
 os.environ["PAGEFOLD_TIMEOUT"] = "1"
@@ -29,7 +30,7 @@ if "SQLITE_BUSY" in app.sql("INSERT INTO log VALUES ('order')"):
     app.must("ROLLBACK"), app.do("db.set_trace_callback(len)")
     app.must("BEGIN", "SAVEPOINT item", "INSERT INTO log VALUES ('order')")
 app.must("RELEASE item", "SAVEPOINT item")
-os.killpg(server.pid, signal.SIGSTOP)
+freeze_group(server.pid)
 time.sleep(0.5)
 need(failed(app.sql("SELECT sum(length(v)) FROM cold")), "the read did not fail")
 os.killpg(server.pid, signal.SIGCONT)
