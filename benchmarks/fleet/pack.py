@@ -69,6 +69,9 @@ class Machine:
     #: What `pagefold bench` and `wait` have saved, by name.
     files: dict[str, bytes]
 
+    def during(self, times: range) -> list[dict[str, Any]]:
+        return [sample for sample in self.samples if sample["time"] in times]
+
 
 def read(file: Path) -> Machine:
     with tarfile.open(file) as archive:

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pack
+import spending
 
 CARRIED, MOST_ABORTS, READ_P99_MS, WRITE_P99_MS = 0.99, 0.01, 25, 100
 HEALTHY_AT_FIRST, HEALTHY_AGAIN = 300, 120
@@ -40,9 +41,7 @@ def show(folder: Path, pagefold: Path, listed: Path) -> bool:
     storage, verdicts = [it for it in machines if it.name in names], Verdicts()
     print(f"{len(storage)} of {len(names)} storage machines and {len(machines) - len(storage)} others have reported")
     show_health(machines, storage, verdicts)
-    for step in ("load", "check"):
-        times = [int(words.split()[2]) for it in machines for _, _, words in it.log if words.startswith(f"{step} took")]
-        print(f"       the {step} took up to {max(times, default=0)} s, on {len(times)} machines")
+    spending.show_phases(machines, storage)
     with tempfile.TemporaryDirectory() as scratch:
         records: defaultdict[str, list[Path]] = defaultdict(list)
         for number, machine in enumerate(machines):
@@ -55,6 +54,7 @@ def show(folder: Path, pagefold: Path, listed: Path) -> bool:
             start = json.loads(records[name][0].read_bytes())["runs"][0]["start"]["secs_since_epoch"]
             print(f"\n{name}: {len(records[name])} machines offered {run['offered']:.0f} a second for {run['seconds']:.0f} s")
             show_run(run, start, machines, verdicts)
+            spending.show_run(range(start, start + int(run["seconds"]) + 1), machines, storage)
             show_causes(run, start, machines, storage)
         print()
         runs = merge(pagefold, [path for paths in records.values() for path in paths]) if records else []
@@ -88,12 +88,8 @@ def show_health(machines: list[pack.Machine], storage: list[pack.Machine], verdi
         verdicts.aim(state == "healthy" and int(time) - start <= (HEALTHY_AGAIN if is_return else HEALTHY_AT_FIRST), words)
 
 
-def during(machine: pack.Machine, times: range) -> list[dict[str, Any]]:
-    return [sample for sample in machine.samples if sample["time"] in times]
-
-
 def show_run(run: Any, start: int, machines: list[pack.Machine], verdicts: Verdicts) -> None:
-    samples = [sample for it in machines for sample in during(it, range(start, start + int(run["seconds"]) + 1))]
+    samples = [sample for it in machines for sample in it.during(range(start, start + int(run["seconds"]) + 1))]
     trip = statistics.median([it["round_trip_ms"] for it in samples if "round_trip_ms" in it] or [0])
     verdicts.aim(
         run["served"] >= CARRIED * run["offered"], f"{run['served']:.0f} a second were served, and {run['goodput']:.0f} committed"
@@ -134,13 +130,13 @@ def show_causes(run: Any, start: int, machines: list[pack.Machine], storage: lis
     for it in run["failures"][:MOST_LINES]:
         print(f"{span_of(it)}: {it['count']} times, first in database {it['database']}: {it['words']}")
     for role, group in (("storage", storage), ("application", [it for it in machines if it.name.startswith("app")])):
-        loads = sorted(statistics.mean(s.get("cpu", 0) for s in samples) for it in group if (samples := during(it, times))) or [0]
+        loads = sorted(statistics.mean(s.get("cpu", 0) for s in samples) for it in group if (samples := it.during(times))) or [0]
         median, over = statistics.median(loads), sum(it > 85 for it in loads)
         print(f"  {role} machines were {median:.0f}% busy at the median, and {over} over 85%")
     # What follows a stall is mostly its effect.
     onset = range(start + poor[0] - 10, start + poor[0] + 5) if poor else times
     print(f"  the machines that stood out from {onset.start - start} to {onset.stop - start}:")
-    named = [(it.name, sample) for it in machines for sample in during(it, onset)]
+    named = [(it.name, sample) for it in machines for sample in it.during(onset)]
     for sign in SIGNS:
         worst: dict[str, dict[str, Any]] = {}
         for name, sample in sorted((it for it in named if sign in it[1]), key=lambda it: -it[1][sign]):

@@ -64,7 +64,7 @@ def totals() -> Figures:
 
 def levels(folder: Path) -> Figures:
     memory = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
-    figures = {"memory": 100 - 100 * int(memory["MemAvailable:"]) / int(memory["MemTotal:"])}
+    figures = {"cores": os.cpu_count() or 1, "memory": 100 - 100 * int(memory["MemAvailable:"]) / int(memory["MemTotal:"])}
     with suppress(OSError):
         disk = os.statvfs(folder)
         figures["disk"] = 100 - 100 * disk.f_bavail / disk.f_blocks
@@ -90,6 +90,7 @@ class Metrics:
     def __init__(self, host: str) -> None:
         self.host = host
         self.last: Figures = {}
+        self.read_at = 0.0
         self.busiest: dict[str, str] = {}
 
     def read(self) -> Figures:
@@ -107,17 +108,21 @@ class Metrics:
             if line.startswith("pagefold_") and "_bucket{" not in line
         )
         last, now = self.last, {key: float(value) for key, value in pairs}
-        self.last = now
+        elapsed = time.monotonic() - self.read_at
+        self.last, self.read_at = now, time.monotonic()
         figures = {key: now.get(key, 0) for key in GAUGES}
-        figures |= {short: max(now.get(key, 0) - last.get(key, 0), 0) / EVERY for key, short in COUNTERS.items()}
+        figures |= {short: max(now.get(key, 0) - last.get(key, 0), 0) / elapsed for key, short in COUNTERS.items()}
         figures["log_write_ms"] = 1000 * figures.pop("log_seconds") / (figures["log_writes"] or 1)
         commits: Counter[str] = Counter()
         for key in now.keys() & last.keys():
-            if key.startswith("commits_total{"):
+            if key.startswith(("stage_seconds_sum{", "request_seconds_count{")):
+                # Such as `commit.write`, in seconds a second, and `commit`, in requests a second.
+                figures[".".join(key.split('"')[1::2])] = max(now[key] - last[key], 0) / elapsed
+            elif key.startswith("commits_total{"):
                 commits[key.split('"')[1]] = int(now[key] - last[key])
             elif key.startswith("stored_bytes{") and now[key] < min((1 - COLLECTED) * last[key], last[key] - 1e5):
                 figures["collections"] = figures.get("collections", 0) + 1
                 figures["collected_mb"] = figures.get("collected_mb", 0) + (last[key] - now[key]) / 1e6
         self.busiest = {"busiest": commits.most_common(1)[0][0].rpartition("-")[2]} if commits.total() else {}
         unfolded = sum(value for key, value in now.items() if key.startswith("unfolded_commits{"))
-        return figures | {"commits": commits.total() / EVERY, "unfolded": unfolded}
+        return figures | {"commits": commits.total() / elapsed, "unfolded": unfolded}
