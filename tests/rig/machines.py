@@ -29,7 +29,7 @@ def token(scope, access, expires, subject="x"):
 
 class Machine:
     def __init__(self, name, n):
-        self.name, self.ip, self.process = name, f"10.77.0.{n}", None
+        self.name, self.ip, self.process = name, f"10.9.7.{n}", None
         self.address = self.ip + ":7433"
         self.enter = add_machine("v" + name, self.ip)
         sh(f"ip link set v{name} master br0")
@@ -73,7 +73,7 @@ class Cluster:
         groups = groups or dict(a=[0], b=[0, 1], c=[0, 1], d=[1])
         isolate()
         sh("ip link add br0 type bridge; ip link set br0 address 02:00:00:00:00:01")
-        sh("ip address add 10.77.0.100/24 dev br0; ip link set br0 up")
+        sh("ip address add 10.9.7.100/24 dev br0; ip link set br0 up")
         self.machines = [Machine(name, n + 1) for n, name in enumerate(groups)]
         sh(
             "openssl req -x509 -newkey rsa:2048 -nodes -days 3650 -keyout cert.key -out cert.pem -subj /CN=db -addext "

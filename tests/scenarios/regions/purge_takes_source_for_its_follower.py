@@ -22,13 +22,13 @@ from rig.script import BIN, CONTROL, TMP, give_up, verdict, wait_for
 
 if [name for _, name in socket.if_nameindex()] != ["lo"]:
     give_up("this needs a network namespace with only loopback")
-EAST, WEST, LOCAL = (f"pagefold://{host}:7611" for host in ("10.77.0.1", "10.77.0.2", "127.0.0.1"))
+EAST, WEST, LOCAL = (f"pagefold://{host}:7611" for host in ("10.9.7.1", "10.9.7.2", "127.0.0.1"))
 machine = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep 300"], stdout=subprocess.PIPE)
 children.append(machine)
 machine.stdout.readline()
 THERE = ["nsenter", f"--net=/proc/{machine.pid}/ns/net"]
 subprocess.run(["ip", "link", "add", "east", "type", "veth", "peer", "name", "west", "netns", str(machine.pid)], check=True)
-for place, link, address in ([], "east", "10.77.0.1/24"), (THERE, "west", "10.77.0.2/24"):
+for place, link, address in ([], "east", "10.9.7.1/24"), (THERE, "west", "10.9.7.2/24"):
     steps = f"ip addr add {address} dev {link}; ip link set {link} up; ip link set lo up"
     subprocess.run([*place, "sh", "-ec", steps], check=True)
 
@@ -44,8 +44,8 @@ def packs_with_secret(region):
     return [it for it in glob.glob(f"{TMP}/{region}/**/*.pack", recursive=True) if secret[100:132] in open(it, "rb").read()]
 
 
-serve("east", "0.0.0.0:7611", "--insecure", "--advertise", "10.77.0.1:7611")
-west = in_west("serve", "--data", TMP + "/west", "--listen", "0.0.0.0:7611", "--insecure", "--advertise", "10.77.0.2:7611")
+serve("east", "0.0.0.0:7611", "--insecure", "--advertise", "10.9.7.1:7611")
+west = in_west("serve", "--data", TMP + "/west", "--listen", "0.0.0.0:7611", "--insecure", "--advertise", "10.9.7.2:7611")
 west.stdout.readline()
 secret = os.urandom(400)
 write(LOCAL, "shop", "PRAGMA secure_delete=ON", "CREATE TABLE t(a)", f"INSERT INTO t VALUES (x'{secret.hex()}')")
