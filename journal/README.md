@@ -41,6 +41,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [What a transaction costs in the fleet](fleet-cost.md)
 - [Runs on separate machines](fleet-runs.md)
 - [The fleet on 60 and on 500 machines](thousand-machines.md)
+- [Where the time goes on the whole fleet](where-the-time-goes.md)
 - [The fleet on separate machines](fleet.md)
 - [Who may read a fork's past](fork-past.md)
 - [A full etcd, and one with low limits](full-etcd.md)
