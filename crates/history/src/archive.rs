@@ -336,7 +336,7 @@ impl Archive {
     async fn open(
         self: &Arc<Self>,
         store: Arc<dyn CommitStore>,
-        Follower { id, followed, was_served_lately, sightings, .. }: Follower,
+        Follower { id, followed, was_served_lately, sightings, prover, .. }: Follower,
         epoch: Epoch,
         label: Option<DatabaseLabel>,
     ) -> Result<History, Error> {
@@ -383,7 +383,7 @@ impl Archive {
             timeline: Mutex::new(Timeline::new(&state, self)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             holding: tokio::sync::Mutex::default(),
-            prover: Prover::after(&state.manifest).into(),
+            prover: Prover::resume(prover, &state).into(),
             layer_refs: layer_refs.into(),
             maintenance: Maintenance::new(if epoch > Epoch(1) {
                 self.options.pin_grace

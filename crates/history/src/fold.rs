@@ -19,11 +19,13 @@ const SMALL_SEGMENT: u64 = 2 << 20;
 impl History {
     /// Moves every commit so far from the commit store to the pack store.
     pub async fn fold(&self) -> Result<(), Error> {
+        let _hurry = self.maintenance.hurry();
         self.fold_through(self.head().version).await?;
         self.pack_inline().await
     }
 
     pub(crate) async fn fold_through(&self, version: Version) -> Result<(), Error> {
+        let _hurry = self.maintenance.hurry();
         self.fold_or_inline(version, false).await
     }
 

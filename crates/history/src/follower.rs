@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::keys::{self, Keys, only};
 use crate::layer::{Layer, LayerId, since_base};
 use crate::log;
+use crate::proof::Prover;
 use crate::replayed::Followed;
 use crate::sightings::Sightings;
 use crate::{Archive, Error, History, Versions};
@@ -55,6 +56,7 @@ pub struct Follower {
     pub(crate) was_served_lately: bool,
     pub(crate) sightings: Sightings,
     pub(crate) approach: Option<Approach>,
+    pub(crate) prover: Option<Prover>,
     copies: Copies,
     /// The pages that were written up to this version have been brought into the cache.
     built_through: Version,
@@ -158,6 +160,7 @@ impl Follower {
             was_served_lately: false,
             sightings: Sightings::default(),
             approach: None,
+            prover: None,
             copies: Copies::default(),
             built_through: Version(0),
             next_page: 1,

@@ -38,6 +38,7 @@ impl History {
                 .any(|it| it.inline.is_some() && (it.first..it.last).contains(&version))
         };
         if copies_later_versions() {
+            let _hurry = self.maintenance.hurry();
             let _no_rewrite = self.maintenance.rewriting.lock().await;
             *self.maintenance.folding.lock().await = None;
             Box::pin(self.pack_inline()).await?;

@@ -3,6 +3,8 @@
 //! Each history has two loops, so that the log keeps being trimmed while a large rewrite goes on. One folds
 //! and merges small layers; the other merges large ones and collects. Both look only at memory until there
 //! is work, so an idle database costs no requests. A third loop computes the digests of new commits.
+//!
+//! All three run [in spare time](in_spare_time), and take more of it as the log fills or somebody waits for them.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -23,7 +25,7 @@ use crate::layer::{Kind, Layer, LayerId};
 use crate::manifest::Manifest;
 use crate::merge::Closing;
 use crate::rewrite::{Judged, Wanted};
-use crate::{Error, History, merge};
+use crate::{Error, History, Urgency, in_spare_time, merge};
 
 /// How often the loops look for work, when they are busy and when they are idle.
 const TICK: Duration = Duration::from_secs(1);
@@ -37,6 +39,11 @@ const REST_AFTER_REWRITE: u32 = 3;
 /// When the log is this full, every memtable of some size is folded early.
 const CROWDED: f64 = 0.25;
 const WORTH_FOLDING: u64 = 16 << 10;
+/// Background work no longer gives way to requests once a memtable is this many times as large as is folded, or the log is
+/// this full, or a commit has waited this many times as long as it should for a checkpoint. Commits slow down only later.
+const URGENT_MEMTABLE: f64 = 4.0;
+const URGENT_FULLNESS: f64 = 0.5;
+const URGENT_LAG: f64 = 1.25;
 /// How often a busy database's packs are listed, for what a deposed owner may have written late.
 const ORPHAN_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
@@ -66,6 +73,8 @@ pub(crate) struct Maintenance {
     /// Whether new layers are announced to a follower.
     pub is_followed: AtomicBool,
     has_panicked: Arc<AtomicBool>,
+    /// Each request that may be waiting for one of these locks holds a clone.
+    awaited: Arc<()>,
     fold_now: Arc<Notify>,
     tidy_now: Arc<Notify>,
     prove_now: Arc<Notify>,
@@ -84,11 +93,17 @@ impl Maintenance {
             over_limit: Default::default(),
             is_followed: Default::default(),
             has_panicked: Default::default(),
+            awaited: Default::default(),
             fold_now: Default::default(),
             tidy_now: Default::default(),
             prove_now: Default::default(),
             loops: Default::default(),
         }
+    }
+
+    /// The loops work at full speed until this is dropped.
+    pub fn hurry(&self) -> Arc<()> {
+        self.awaited.clone()
     }
 
     pub fn fold_soon(&self) {
@@ -132,6 +147,7 @@ impl History {
     }
 
     pub(crate) async fn tidy_now(&self, wanted: Wanted) -> Result<(), Error> {
+        let _hurry = self.maintenance.hurry();
         self.resume_window().await?;
         self.find_room().await?;
         // What has expired may be all that keeps the log from being folded.
@@ -196,10 +212,15 @@ impl History {
         if self.manifest().layers.iter().any(|layer| layer.kind == Kind::Changes && layer.shares.fresh == 0) {
             self.note_left_open();
         }
-        let mut loops = self.maintenance.loops.lock();
-        loops.spawn(self.contain(fold_loop(Pacer::new(self, &self.maintenance.fold_now))).map(drop));
-        loops.spawn(self.contain(tidy_loop(Pacer::new(self, &self.maintenance.tidy_now))).map(drop));
-        loops.spawn(self.contain(prove_loop(Pacer::new(self, &self.maintenance.prove_now))).map(drop));
+        self.start_loop(fold_loop(Pacer::new(self, &self.maintenance.fold_now)));
+        self.start_loop(tidy_loop(Pacer::new(self, &self.maintenance.tidy_now)));
+        self.start_loop(prove_loop(Pacer::new(self, &self.maintenance.prove_now)));
+    }
+
+    fn start_loop(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
+        let history = Arc::downgrade(self);
+        let urgency: Urgency = Arc::new(move || history.upgrade().map_or(1.0, |history| urgency(&history)));
+        self.maintenance.loops.lock().spawn(self.contain(in_spare_time(urgency, Box::pin(work))).map(drop));
     }
 
     async fn fold_and_merge(&self, may_inline: bool) -> Result<(), Error> {
@@ -263,6 +284,19 @@ impl History {
         }
         Err(self.versions.unless_deposed(error).await)
     }
+}
+
+/// The loops share it, since a fold may wait for either of the others.
+fn urgency(history: &History) -> f64 {
+    let is_awaited = Arc::strong_count(&history.maintenance.awaited) > 1;
+    if is_awaited || history.is_short_of_room() || history.passed_limit().is_some() {
+        return 1.0;
+    }
+    let (options, unfolded) = (&history.archive.options, history.versions.published.load().unfolded);
+    let between = |value: f64, calm: f64, urgent: f64| (value - calm) / (urgent - calm);
+    between(unfolded as f64 / options.fold_bytes as f64, 1.0, URGENT_MEMTABLE)
+        .max(between(history.archive.fullness(history.cell()), CROWDED, URGENT_FULLNESS))
+        .max(between(history.recovery_lag().div_duration_f64(options.fold_after), 1.0, URGENT_LAG))
 }
 
 async fn fold_loop(mut pacer: Pacer) {
@@ -345,7 +379,7 @@ async fn prove_loop(mut pacer: Pacer) {
     let mut next_start = Instant::now();
     while let Some(history) = pacer.next().await {
         let round = async {
-            history.prove(history.head().version).await?;
+            history.prove_through(history.head().version).await?;
             if history.needs_chain() && Instant::now() >= next_start {
                 let started = Box::pin(history.start_chain()).await;
                 if let Err(Error::Damaged(_)) = started {

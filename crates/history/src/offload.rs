@@ -3,11 +3,19 @@
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::{JoinError, spawn_blocking};
 
-/// Does `work` on another thread. A runtime of one thread stays that way, so that a simulation replays.
-pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, JoinError> {
-    match Handle::current().runtime_flavor() {
-        RuntimeFlavor::CurrentThread => Ok(work()),
-        _ => spawn_blocking(work).await,
+use crate::spare_time::as_part_of_job;
+
+/// Does `work` on another thread. A runtime of one thread stays that way, so that a simulation replays. It belongs to the
+/// caller's background job, if there is one, even if another task awaits it.
+pub fn offload<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = Result<T, JoinError>> {
+    let work = as_part_of_job(work);
+    async {
+        match Handle::current().runtime_flavor() {
+            RuntimeFlavor::CurrentThread => Ok(work()),
+            _ => spawn_blocking(work).await,
+        }
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A version's digests are a function of what has been logged, so any owner arrives at the same ones, and no
 //! commit waits for them. The *prover* follows the memtable a moment behind the head. Fold waits for it, stores the
-//! digests beside the commits, and puts the *anchor* in the manifest, from which the next owner goes on.
+//! digests beside the commits, and puts the *anchor* in the manifest, from which the next owner goes on. A follower has
+//! a prover too, and brings it along when it takes over.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -13,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::manifest::Manifest;
 use crate::offload::offload;
 use crate::revision::Revision;
+use crate::spare_time::give_way;
 use crate::state::State;
-use crate::{Commit, Error, History, Staged};
+use crate::{Commit, Error, Follower, History, Staged, Versions};
 
 /// A fold or a fork may wait for this much to be read and hashed.
 const SMALL_BYTES: u64 = 64 << 20;
@@ -63,6 +65,43 @@ impl Prover {
             passed: VecDeque::new(),
         })
     }
+
+    /// A follower's prover if all of its work is still in the memtable, which a new manifest may replace. Or else a new one.
+    pub fn resume(followers: Option<Self>, state: &State) -> Option<Self> {
+        let folded = state.manifest.folded.version;
+        let fits = |prover: &Self| {
+            let proved = || state.memtable.commits(folded, prover.version);
+            proved().all(|each| each.proof.get().is_some())
+                && proved().last().is_some_and(|last| {
+                    last.commit.version == prover.version
+                        && last.summary().digest() == Some(prover.anchor.digest)
+                })
+        };
+        followers.filter(fits).or_else(|| Self::after(&state.manifest))
+    }
+
+    /// It may be cancelled, or fail, at any point: it changes only at the end of a round.
+    async fn advance(&mut self, versions: &Versions, to: Version) -> Result<(), Error> {
+        while self.version < to {
+            let round = versions.state.read().round(self.version);
+            let Round { starts_segment, commits, changes } = round
+                .ok_or_else(|| Error::Unavailable("the commits to be hashed have been folded".into()))?;
+            if starts_segment && self.passed.back().is_none_or(|(version, _)| *version < self.version) {
+                self.passed.push_back((self.version, self.anchor.clone()));
+            }
+            if let Some((content, digests)) = versions.hash_round(self, &commits, changes).await? {
+                let digest = versions.link(self.anchor.digest, &commits, digests);
+                self.anchor = Anchor { digest, content: Content::Known(content) };
+            }
+            self.version = commits[commits.len() - 1].0.version;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    fn lose_content(&mut self) {
+        self.anchor.content = Content::Lost;
+    }
 }
 
 /// Consecutive commits of one segment, copied out of the memtable.
@@ -80,10 +119,9 @@ enum Changes {
 }
 
 impl State {
-    /// The next commits after `from`, of which there must be one.
-    fn round(&self, from: Version) -> Round {
-        let segment =
-            self.memtable.segments_after(from).next().expect("what is not proved is in the memtable");
+    /// The next commits after `from`. An owner folds none before it is proved, but a follower's may have left the memtable.
+    fn round(&self, from: Version) -> Option<Round> {
+        let segment = self.memtable.segments_after(from).next().filter(|_| self.memtable.covers(from))?;
         let start = segment.commits.partition_point(|each| each.commit.version <= from);
         let staged = segment.staged.as_ref().filter(|_| start == 0);
         let (mut commits, mut changes, mut room) = (Vec::new(), Vec::new(), ROUND_PAGES);
@@ -97,7 +135,7 @@ impl State {
             room = left;
         }
         if !commits.is_empty() {
-            return Round { starts_segment: start == 0, commits, changes: Changes::Small(changes) };
+            return Some(Round { starts_segment: start == 0, commits, changes: Changes::Small(changes) });
         }
         let (large, mut touched) = (&segment.commits[start], PageSet::new());
         large.touched.add_to(&mut touched);
@@ -107,13 +145,18 @@ impl State {
         };
         let staged = staged.filter(|staged| !is_overridden(staged)).cloned().map(Box::new);
         let commits = vec![(large.commit, large.author.clone())];
-        Round { starts_segment: start == 0, commits, changes: Changes::Large { touched, staged } }
+        Some(Round { starts_segment: start == 0, commits, changes: Changes::Large { touched, staged } })
     }
 }
 
 impl History {
     /// Gives the commits up to `version` their digests, if the chain has been started.
     pub async fn prove(&self, version: Version) -> Result<(), Error> {
+        let _hurry = self.maintenance.hurry();
+        self.prove_through(version).await
+    }
+
+    pub(crate) async fn prove_through(&self, version: Version) -> Result<(), Error> {
         self.start_chain_if_small().await?;
         match &mut *self.prover.lock().await {
             Some(prover) => self.advance(prover, version.min(self.head().version)).await,
@@ -140,7 +183,7 @@ impl History {
         if let Some(Anchor { content: Content::Known(mut content), .. }) = anchor
             && let Some(changed) = self.versions.changed(commit.version, folded.version).await?
             && changed.len() * commit.shape.page_size.bytes() as u64 <= SMALL_BYTES
-            && self.rehash(&mut content, &changed, &folded, commit).await.is_ok()
+            && self.versions.rehash(&mut content, &changed, &folded, commit).await.is_ok()
         {
             return Ok(Some(Anchor { digest, content: Content::Known(content) }));
         }
@@ -177,7 +220,7 @@ impl History {
         let _permit = self.archive.cell(self.cell()).scans.acquire().await;
         let mut at = self.manifest().folded;
         let _pin = self.versions.pin(at.version)?;
-        let mut content = self.hash_whole(&at).await?;
+        let mut content = self.versions.hash_whole(&at).await?;
         self.catch_up(&mut content, &mut at).await?;
         let _folding = self.maintenance.folding.lock().await;
         drop(self.settled().await?);
@@ -189,7 +232,7 @@ impl History {
         let folded = self.manifest().folded;
         let changed = self.versions.changed(at.version, folded.version).await?;
         let changed = changed.ok_or_else(|| self.versions.no_such_version(at.version))?;
-        self.rehash(content, &changed, &std::mem::replace(at, folded), &folded).await
+        self.versions.rehash(content, &changed, &std::mem::replace(at, folded), &folded).await
     }
 
     /// The caller keeps fold from running. No digest is shown before its anchor is durable, or the next owner
@@ -203,36 +246,36 @@ impl History {
         Ok(())
     }
 
-    /// It may be cancelled, or fail, at any point: the prover changes only at the end of a round.
     async fn advance(&self, prover: &mut Prover, to: Version) -> Result<(), Error> {
-        while prover.version < to {
-            let Round { starts_segment, commits, changes } = self.versions.state.read().round(prover.version);
-            let mut anchor = prover.anchor.clone();
-            match self.hash_round(prover, &commits, changes).await {
-                Ok(None) => {}
-                Ok(Some((content, digests))) => {
-                    anchor = Anchor {
-                        digest: self.link(anchor.digest, &commits, digests),
-                        content: Content::Known(content),
-                    };
-                }
+        loop {
+            match prover.advance(&self.versions, to).await {
                 // Fold must go on, or the damage would stop every commit.
                 Err(error @ Error::Damaged(_)) => {
                     tracing::error!(database = %self.id, %error, "commits get no digests until the damage is gone");
-                    anchor.content = Content::Lost;
+                    prover.lose_content();
                 }
-                Err(error) => return Err(error),
+                outcome => return outcome,
             }
-            let before = std::mem::replace(&mut prover.anchor, anchor);
-            if starts_segment {
-                prover.passed.push_back((prover.version, before));
-            }
-            prover.version = commits[commits.len() - 1].0.version;
-            tokio::task::yield_now().await;
         }
-        Ok(())
     }
+}
 
+impl Follower {
+    /// Gives the commits that it has read their digests, so that a takeover need not hash all since the last fold. It leaves
+    /// to the owner a chain that needs the whole database read. It may be cancelled at any point.
+    pub async fn prove(&mut self) -> Result<(), Error> {
+        let Some(versions) = self.versions().cloned() else { return Ok(()) };
+        self.prover = Prover::resume(self.prover.take(), &versions.state.read());
+        match &mut self.prover {
+            Some(prover) if matches!(prover.anchor.content, Content::Known(_)) => {
+                prover.advance(&versions, versions.head().version).await
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Versions {
     /// Gives commits their proofs, and returns the last digest.
     fn link(&self, mut digest: Digest, commits: &[(Commit, Author)], contents: Vec<Digest>) -> Digest {
         let link = |((commit, author), content): (&(Commit, Author), Digest)| {
@@ -242,9 +285,8 @@ impl History {
         };
         let proofs: Vec<_> = commits.iter().zip(contents).map(link).collect();
         let (first, last) = (commits[0].0.version, commits[commits.len() - 1].0.version);
-        for (metadata, proof) in
-            self.versions.state.read().memtable.commits(Version(first.0 - 1), last).zip(proofs)
-        {
+        for metadata in self.state.read().memtable.commits(Version(first.0 - 1), last) {
+            let proof = proofs[(metadata.commit.version.0 - first.0) as usize];
             assert_eq!(*metadata.proof.get_or_init(|| proof), proof, "a digest never changes");
         }
         digest
@@ -257,11 +299,15 @@ impl History {
         commits: &[(Commit, Author)],
         changes: Changes,
     ) -> Result<Option<(ContentHash, Vec<Digest>)>, Error> {
-        let before = self.versions.commit(prover.version).await?;
-        let mut content = match &prover.anchor.content {
-            Content::Known(content) => content.clone(),
-            Content::Due => Box::pin(self.hash_whole(&before)).await?,
+        let known = match &prover.anchor.content {
+            Content::Known(content) => Some(content),
+            Content::Due => None,
             Content::Lost => return Ok(None),
+        };
+        let before = self.commit(prover.version).await?;
+        let mut content = match known {
+            Some(content) => content.clone(),
+            None => Box::pin(self.hash_whole(&before)).await?,
         };
         let commits: Vec<_> = commits.iter().map(|(commit, _)| *commit).collect();
         match changes {
@@ -294,23 +340,19 @@ impl History {
         before: &Commit,
         changes: &[Vec<(PageNo, Revision)>],
     ) -> Result<Vec<(PageNo, Page)>, Error> {
-        let free = self.versions.free_pages(before.version).await?;
+        let free = self.free_pages(before.version).await?;
         let mut pages: Vec<_> = changes.iter().flatten().map(|(page, _)| *page).collect();
         pages.retain(|page| page.0 <= before.shape.page_count && !free.contains(page.0));
         // While this is held, a commit that takes or frees a page has to copy the set.
         drop(free);
         pages.sort_unstable();
         pages.dedup();
-        let stored = self.versions.read_many(&pages, before.version).await?;
+        let stored = self.read_many(&pages, before.version).await?;
         Ok(pages.into_iter().zip(stored).filter_map(|(page, stored)| Some((page, stored?.page))).collect())
     }
 
     async fn hash_whole(&self, commit: &Commit) -> Result<ContentHash, Error> {
-        Ok(self
-            .versions
-            .hash(&self.archive.packs, self.versions.used_above(0, commit).await?.into_iter(), commit)
-            .await?
-            .1)
+        Ok(self.hash(&self.archive.packs, self.used_above(0, commit).await?.into_iter(), commit).await?.1)
     }
 
     /// Turns the hash of one version into that of another, which differs from it only in `pages`.
@@ -322,8 +364,8 @@ impl History {
         to: &Commit,
     ) -> Result<(), Error> {
         let hash = async |commit: &Commit| {
-            let pages = self.versions.used_above(0, commit).await? & pages;
-            Ok::<_, Error>(self.versions.hash(&self.archive.packs, pages.into_iter(), commit).await?.1)
+            let pages = self.used_above(0, commit).await? & pages;
+            Ok::<_, Error>(self.hash(&self.archive.packs, pages.into_iter(), commit).await?.1)
         };
         content.remove(&hash(from).await?);
         content.add(&hash(to).await?);
@@ -342,6 +384,7 @@ fn hash_revisions(
         pages.into_iter().map(|(number, page)| (number, hashed(number, page))).collect();
     let mut digests = Vec::new();
     for (commit, revisions) in commits {
+        give_way();
         for (number, revision) in revisions {
             let old = pages.remove(&number).inspect(|(hash, _)| content.remove(hash));
             let new = match (revision, old) {

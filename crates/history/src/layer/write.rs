@@ -15,6 +15,7 @@ use crate::offload::{Breaks, offload};
 use crate::put_notes::PutNotes;
 use crate::record::CommitMetadata;
 use crate::revision::Revision;
+use crate::spare_time::give_way;
 use crate::{Error, History};
 
 /// A pack's first bytes. The last is the format's version.
@@ -320,10 +321,8 @@ impl LayerWriter {
             self.wait_until_storing(PARALLEL_PACKS - 1).await?;
             let (store, id, number, blocks) =
                 (self.store.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));
-            let notes = self.notes.clone();
-            self.storing.spawn(async move {
-                offload(move || Pack::of(number, blocks)).await??.store(store, notes, id).await
-            });
+            let (notes, pack) = (self.notes.clone(), offload(move || Pack::of(number, blocks)));
+            self.storing.spawn(async move { pack.await??.store(store, notes, id).await });
             self.packs += 1;
         }
         Ok(())
@@ -389,6 +388,7 @@ impl Pack {
         let mut compressor = compressor()?;
         let mut directory = Directory(Vec::new());
         for (label, place) in blocks.places {
+            give_way();
             let extent = pack.add(&mut compressor, &blocks.raw[place])?;
             match label {
                 Label::Pages(first, shares) => {

@@ -51,11 +51,36 @@ async fn a_follower_that_stops_anywhere_takes_over_every_version_exactly() {
                 14..50 => {
                     drop(tokio::time::timeout(Duration::from_millis(rng.u64(..60)), follower.step()).await)
                 }
+                50..60 => {
+                    drop(tokio::time::timeout(Duration::from_millis(rng.u64(..9)), follower.prove()).await)
+                }
                 _ => db.churn().await,
             }
         }
         db.check_window().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_owner_has_the_digests_that_it_computed_as_a_follower() {
+    let world = World::new();
+    let (mut db, server) = (world.create(0).await, world.server());
+    let mut follower = Follower::new(&server, db.id);
+    db.load(100).await;
+    for _ in 0..2 {
+        db.history.fold().await.unwrap();
+        for page in 1..50 {
+            db.edit([page, page + 1]).await;
+        }
+        warm(&mut follower).await;
+        follower.prove().await.unwrap();
+    }
+    let (proved, later) = (db.head().version, db.edit([1]).await.version);
+    promote(&mut db, &server, follower).await;
+    let has_proof = async |version| db.history.versions().summary(version).await.unwrap().proof.is_some();
+    assert_eq!([has_proof(proved).await, has_proof(later).await], [true, false]);
+    db.history.fold().await.unwrap();
+    db.check_window().await;
 }
 
 #[tokio::test(start_paused = true)]

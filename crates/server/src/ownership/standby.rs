@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagefold_format::DatabaseId;
-use pagefold_history::{Archive, Follower, Pace};
+use pagefold_history::{Archive, Follower, Pace, in_spare_time};
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -242,6 +242,9 @@ impl Standbys {
             if duty == Duty::Close && followed.is_warm.load(Relaxed) {
                 // What fails is tried again after the next step.
                 _ = timeout(FOLLOW_EVERY, follower.preload()).await;
+            }
+            if duty > Duty::Light {
+                _ = timeout(FOLLOW_EVERY, in_spare_time(Arc::new(|| 0.0), follower.prove())).await;
             }
             let pause = match duty {
                 Duty::Light => FOLLOW_LIGHTLY_EVERY,
