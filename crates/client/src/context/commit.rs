@@ -9,11 +9,11 @@
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use pagefold_format::{PageNo, PageSet, Timestamp};
+use pagefold_format::{PageNo, PageSet, Timestamp, Version};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::conditions::Conditions;
 use pagefold_protocol::rows::MOST_RANGES;
-use pagefold_protocol::stopwatch::Dated;
+use pagefold_protocol::stopwatch::{Dated, Reading};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, Batch, Changes, Commit, Fetched, Request, Snapshot,
 };
@@ -320,15 +320,14 @@ impl TransactionContext<'_> {
         let network = &self.session.process.network;
         let mut deadline =
             network.deadline().with_work(network.timeout.saturating_mul(parts_cut_off(file, plan)));
-        let request = match self.session.remote.stopwatch(&mut deadline) {
-            Ok(Some(reading)) if self.session.remote.version() >= ProtocolVersion::V7 => {
+        let request = match self.read_stopwatch(attempt.snapshot, &mut deadline) {
+            Ok(reading) if self.session.remote.version() >= ProtocolVersion::V7 => {
                 // After the stopwatch, so that a pause in between only makes the date less exact.
                 let date = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
                 let dated = Dated { date, not_before: reading.millis, machine: self.session.process.machine };
                 Request::CommitDated(commit, conditions.into(), reading.after(*life), dated)
             }
-            Ok(Some(reading)) => Request::CommitBy(commit, conditions.into(), reading.after(*life)),
-            Ok(None) => Request::commit(commit, conditions),
+            Ok(reading) => Request::CommitBy(commit, conditions.into(), reading.after(*life)),
             Err(error) => return Ok(Outcome::Failed(error)),
         };
         let sent = Instant::now();
@@ -345,6 +344,18 @@ impl TransactionContext<'_> {
                 self.resolve(attempt, life.saturating_sub(sent.elapsed())).map(Outcome::Answered)
             }
             Outcome::Again(_) | Outcome::Failed(_) => Ok(outcome),
+        }
+    }
+
+    /// The least that the owner's stopwatch shows. No attempt leaves without it, since that would never expire.
+    fn read_stopwatch(&mut self, snapshot: Version, deadline: &mut Deadline) -> Result<Reading, Error> {
+        loop {
+            if let Some(reading) = self.session.remote.stopwatch(deadline)? {
+                return Ok(reading);
+            }
+            deadline.check(|| "the owner has not shown its stopwatch".into())?;
+            // Any answer brings it, except that a server of 0.1.0 leaves it out for a claim.
+            self.session.remote.ask_until(&Request::Changed(snapshot, snapshot), deadline)?;
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use pagefold_protocol::frame::IDLE_BUFFER;
 
-use super::Inbox;
+use super::{ClientSession, Inbox};
 use crate::budget::Charge;
 use crate::tenant::Tenant;
 use crate::throttle::measure;
@@ -53,7 +53,7 @@ impl Inbox<'_> {
                 break false;
             };
             if let Some((frame, version)) = found.zip(self.decoder.version()) {
-                self.client_session.handle_claim(frame, version);
+                self.pass_on(frame, version, ClientSession::handle_claim);
             }
             if !slice.has_time() {
                 break true;

@@ -15,8 +15,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use pagefold_access::tls;
-use pagefold_protocol::frame::{self, Decoder, FrameError};
-use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response};
+use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Request, Response};
 use rustix::net::{RecvFlags, recv, sockopt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::OwnedReadHalf;
@@ -459,6 +459,17 @@ impl Inbox<'_> {
             self.outbox.send(&frame::GREETING[frame::MAGIC.len()..]);
         }
         let Some((frame, version)) = frame?.zip(version) else { return Ok(false) };
+        self.pass_on(frame, version, ClientSession::handle);
+        Ok(true)
+    }
+
+    /// The one way from the socket to the session. No answer leaves before the reading from which a commit gets its expiry.
+    fn pass_on(
+        &mut self,
+        frame: Frame<Request>,
+        version: ProtocolVersion,
+        handle: fn(&mut ClientSession, Frame<Request>, ProtocolVersion),
+    ) {
         // A client reads its socket only while it waits for an answer.
         if frame.id != frame::ONE_WAY
             && version >= ProtocolVersion::OLDEST
@@ -468,8 +479,7 @@ impl Inbox<'_> {
             self.stopwatch_shown = Some(Instant::now());
             send_unasked(self.outbox, true, &Ok(Answer::Stopwatch(expiry::reading())));
         }
-        self.client_session.handle(frame, version);
-        Ok(true)
+        handle(&mut self.client_session, frame, version);
     }
 }
 
@@ -514,7 +524,7 @@ mod tests {
     use pagefold_access::{Access, Grant, Keyring, Scope, SigningKey};
     use pagefold_format::{DatabaseId, Version};
     use pagefold_protocol::transaction::{self, HeldLock};
-    use pagefold_protocol::{Handle, Refusal, Request, Token};
+    use pagefold_protocol::{Handle, Refusal, Token};
     use tokio::sync::watch;
 
     use super::*;
@@ -615,6 +625,30 @@ mod tests {
         client.send(3, step(transaction::Request::Reclaim(HeldLock::PREDICATE))).await;
         let first = timeout(Duration::from_secs(60), client.next_answer()).await.expect("it has waited");
         assert_eq!(first.id, 3);
+    }
+
+    #[tokio::test]
+    async fn a_claim_that_passes_is_answered_after_a_reading_of_the_stopwatch() {
+        let (node, scope) = (crate::node::tests::start().await, Scope("shop".into()));
+        let key = SigningKey::generate().unwrap();
+        let (_trust, keyring) = watch::channel(key.public().to_string().parse().unwrap());
+        let security = Security { keyring: Some(keyring), ..Security::default() };
+        let mut client = TlsClient::connect(node.clone(), security).await;
+        client.write(&frame::greeting_with(&Default::default())[frame::GREETING.len()..]).await;
+        assert!(matches!(client.receive(frame::ONE_WAY).await, Ok(Answer::Identity(_))));
+        let tenant = node.tenants.of(&scope);
+        tenant.throttle.as_ref().unwrap().charge(Duration::from_secs(1000));
+        let (subject, quota) = Default::default();
+        let grant = Grant { databases: scope, access: Access::Write, expires: u64::MAX, subject, quota };
+        client.send(frame::ONE_WAY, Request::Authenticate(Token(key.sign(&grant)))).await;
+        client.send(1, Request::Probe(None)).await;
+        loop {
+            let frame = client.receive_if(|_| true).await;
+            assert_eq!(frame.id, frame::ONE_WAY, "the answer has come first");
+            if let Ok(Answer::Stopwatch(_)) = frame.message {
+                break;
+            }
+        }
     }
 
     #[tokio::test]
