@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use pagefold_store::{PackEntry, PackError, PackStore};
+use pagefold_store::{PackEntry, PackError, PackStore, in_one_mount};
 
 use crate::survey::BACKUP_MARKER;
 
@@ -30,12 +30,14 @@ impl Anchored {
 
     async fn check(&self) -> Result<(), PackError> {
         let had_marker = self.had_marker.load(SeqCst);
-        match self.store.get(BACKUP_MARKER).await {
-            Err(PackError::Missing(_)) if had_marker => Err(PackError::Unavailable(format!(
+        match self.store.has(BACKUP_MARKER).await? {
+            false if had_marker => Err(PackError::Unavailable(format!(
                 "{BACKUP_MARKER} has just vanished; check the backup's mount"
             ))),
-            Err(PackError::Missing(_)) => Ok(()),
-            found => found.map(|_| self.had_marker.store(true, SeqCst)),
+            is_there => {
+                self.had_marker.fetch_or(is_there, SeqCst);
+                Ok(())
+            }
         }
     }
 
@@ -63,7 +65,7 @@ impl Anchored {
 #[async_trait]
 impl PackStore for Anchored {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
-        self.guard(self.store.put(name, content)).await
+        in_one_mount(&*self.store, || self.guard(self.store.put(name, content.clone()))).await
     }
 
     async fn get(&self, name: &str) -> Result<Bytes, PackError> {
@@ -83,7 +85,7 @@ impl PackStore for Anchored {
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
-        self.guard(self.store.delete(name)).await
+        in_one_mount(&*self.store, || self.guard(self.store.delete(name))).await
     }
 
     fn may_be_unmounted(&self) -> bool {

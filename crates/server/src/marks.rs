@@ -19,7 +19,7 @@ use pagefold_history::{Archive, Checkpoint, Error, Folder, Options};
 use pagefold_protocol::Refusal;
 use pagefold_store::gauge::MARKS;
 use pagefold_store::space::Space;
-use pagefold_store::{PackEntry, PackError, PackStore};
+use pagefold_store::{PackEntry, PackError, PackStore, in_one_mount};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -420,8 +420,17 @@ impl Marked {
         Ok(())
     }
 
-    /// Makes a change. It counts only if the marks were there before and after it, since a mount can come or go at any time.
-    async fn guard(
+    /// Makes a change. It counts only if the marks were in the same store before and after it, since a mount can come or go
+    /// at any time.
+    async fn guard<F: Future<Output = Result<(), PackError>>>(
+        &self,
+        name: &str,
+        change: impl Fn() -> F,
+    ) -> Result<(), PackError> {
+        in_one_mount(&*self.store, || self.between_marks(name, change())).await
+    }
+
+    async fn between_marks(
         &self,
         name: &str,
         change: impl Future<Output = Result<(), PackError>>,
@@ -488,7 +497,7 @@ impl Marked {
     }
 
     async fn has(&self, mark: &str) -> Result<bool, PackError> {
-        sole_use::has(&*self.store, mark).await
+        self.store.has(mark).await
     }
 
     async fn check(&self, number: u16) -> Result<Finding, PackError> {
@@ -653,11 +662,11 @@ impl Finding {
 #[async_trait]
 impl PackStore for Marked {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
-        self.guard(name, self.store.put(name, content)).await
+        self.guard(name, || self.store.put(name, content.clone())).await
     }
 
     async fn put_back(&self, name: &str, content: Bytes) -> Result<(), PackError> {
-        self.guard(name, self.store.put_back(name, content)).await
+        self.guard(name, || self.store.put_back(name, content.clone())).await
     }
 
     async fn get(&self, name: &str) -> Result<Bytes, PackError> {
@@ -673,9 +682,12 @@ impl PackStore for Marked {
     }
 
     async fn list_own(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
-        let mark = self.mark_to_read(&format!("{folder}/")).await?;
-        let listed = self.store.list(folder).await?;
-        if self.still_has(&mark).await? { Ok(listed) } else { Err(wrong_store(&mark)) }
+        let list = || async {
+            let mark = self.mark_to_read(&format!("{folder}/")).await?;
+            let listed = self.store.list_own(folder).await?;
+            if self.still_has(&mark).await? { Ok(listed) } else { Err(wrong_store(&mark)) }
+        };
+        in_one_mount(&*self.store, list).await
     }
 
     async fn folders(&self) -> Result<Vec<String>, PackError> {
@@ -689,11 +701,11 @@ impl PackStore for Marked {
     async fn delete(&self, name: &str) -> Result<(), PackError> {
         if self.store.may_be_left_in_first_cell(name).await? {
             let in_first = format!("{}/", Locator::start_of(0));
-            return self.guard(&in_first, self.guard(name, self.store.delete(name))).await;
+            return self.guard(&in_first, || self.guard(name, || self.store.delete(name))).await;
         }
         // In a bare mount point every delete succeeds.
         if self.may_be_unmounted() {
-            return self.guard(name, self.store.delete(name)).await;
+            return self.guard(name, || self.store.delete(name)).await;
         }
         if let (number, None) = self.witness(name)
             && self.sole_use.is_some()

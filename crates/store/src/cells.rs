@@ -18,7 +18,7 @@ use pagefold_format::Locator;
 
 use crate::gauge::{Closure, MARKS};
 use crate::objects::Objects;
-use crate::pack::{PackEntry, PackError, PackStore};
+use crate::pack::{PackEntry, PackError, PackStore, is_found};
 use crate::space::Space;
 
 /// Each recovery leaves an object in this folder, so that a server need not look for each database's fence. Every
@@ -178,6 +178,29 @@ impl Cells {
         own.store()?.put(name, content).await
     }
 
+    async fn list_by<'a>(
+        &'a self,
+        folder: &'a str,
+        list: impl Fn(&'a Objects) -> BoxFuture<'a, Result<Vec<PackEntry>, PackError>>,
+    ) -> Result<Vec<PackEntry>, PackError> {
+        if let Some(cell) = self.cell_of(folder).or((folder == ANNOUNCEMENTS).then_some(self.own)) {
+            let mut entries = list(self.cells[cell].store()?).await?;
+            if folder != ANNOUNCEMENTS && !is_mark(folder) {
+                for successor in self.after(cell).await? {
+                    entries = merged(vec![entries, list(self.cells[successor].store()?).await?]);
+                }
+            }
+            // As in `read`. Only a folder of packs, which starts with its id, is ever left behind like that.
+            let may_be_older =
+                cell != FIRST && folder.split('/').next().and_then(|it| self.cell_of(it)).is_some();
+            if !may_be_older || has_packs(&entries) {
+                return Ok(entries);
+            }
+            return Ok(merged(vec![entries, list(self.cells[FIRST].store()?).await?]));
+        }
+        self.in_all(list).await.map(merged)
+    }
+
     async fn in_all<'a, T>(
         &'a self,
         call: impl Fn(&'a Objects) -> BoxFuture<'a, Result<T, PackError>>,
@@ -243,23 +266,22 @@ impl PackStore for Cells {
         self.read(name, |store| store.get_range(name, range.clone())).await
     }
 
+    async fn has(&self, name: &str) -> Result<bool, PackError> {
+        let missing = || PackError::Missing(name.into());
+        is_found(
+            self.read(name, |store| {
+                Box::pin(async move { store.has(name).await?.then(Bytes::new).ok_or_else(missing) })
+            })
+            .await,
+        )
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
-        if let Some(cell) = self.cell_of(folder).or((folder == ANNOUNCEMENTS).then_some(self.own)) {
-            let mut entries = self.cells[cell].store()?.list(folder).await?;
-            if folder != ANNOUNCEMENTS && !is_mark(folder) {
-                for successor in self.after(cell).await? {
-                    entries = merged(vec![entries, self.cells[successor].store()?.list(folder).await?]);
-                }
-            }
-            // As in `read`. Only a folder of packs, which starts with its id, is ever left behind like that.
-            let may_be_older =
-                cell != FIRST && folder.split('/').next().and_then(|it| self.cell_of(it)).is_some();
-            if !may_be_older || has_packs(&entries) {
-                return Ok(entries);
-            }
-            return Ok(merged(vec![entries, self.cells[FIRST].store()?.list(folder).await?]));
-        }
-        self.in_all(|store| store.list(folder)).await.map(merged)
+        self.list_by(folder, |store| store.list(folder)).await
+    }
+
+    async fn list_own(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        self.list_by(folder, |store| store.list_own(folder)).await
     }
 
     async fn folders(&self) -> Result<Vec<String>, PackError> {
@@ -321,6 +343,10 @@ impl PackStore for Cells {
 
     fn may_be_unmounted(&self) -> bool {
         self.cells.iter().any(|cell| !cell.location.starts_with("s3:"))
+    }
+
+    fn remounts(&self) -> u64 {
+        self.cells.iter().filter_map(|cell| cell.store.get()).map(Objects::remounts).sum()
     }
 
     fn cell_count(&self) -> usize {

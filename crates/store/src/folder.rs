@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::task::spawn_blocking;
 
 use crate::files;
+use crate::mount::Mount;
 use crate::pack::PackEntry;
 
 const LONGEST_QUICK_READ: u64 = 256 << 10;
@@ -18,13 +19,15 @@ const LONGEST_QUICK_READ: u64 = 256 << 10;
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
     pub path: PathBuf,
+    pub mount: Arc<Mount>,
     /// Whether its file system has been seen to read without waiting. One that is remote can't, and may hang even in `open`.
     has_quick_reads: Arc<AtomicBool>,
 }
 
 impl Folder {
-    pub fn new(path: PathBuf) -> Self {
-        Self { path, has_quick_reads: Arc::default() }
+    pub fn new(path: PathBuf) -> io::Result<Self> {
+        // As `object_store` does, so that this is where its puts go.
+        Ok(Self { mount: Mount::new(path.canonicalize()?), path, has_quick_reads: Arc::default() })
     }
 
     /// Reads exactly a range of a file. What is short and in the kernel's memory is read on this thread, since waking
@@ -55,12 +58,16 @@ impl Folder {
     }
 
     pub async fn list(&self, folder: &str) -> io::Result<Vec<PackEntry>> {
-        let (root, folder) = (self.clone(), folder.to_owned());
-        let mut entries = Vec::new();
+        let (root, folder) = (self.path.clone(), folder.to_owned());
+        spawn_blocking(move || sorted(|entries| walk(&root, Path::new(&folder), entries))).await?
+    }
+
+    /// The same, all in one of the directories that the folder's path may lead to meanwhile.
+    pub async fn list_in_one_root(&self, folder: &str) -> io::Result<Vec<PackEntry>> {
+        let (mount, folder) = (self.mount.clone(), folder.to_owned());
         spawn_blocking(move || {
-            unless_missing(root.walk(Path::new(&folder), &mut entries))?;
-            entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-            Ok(entries)
+            let root = mount.open()?;
+            sorted(|entries| walk(&root.path()?, Path::new(&folder), entries))
         })
         .await?
     }
@@ -84,25 +91,32 @@ impl Folder {
         })
         .await?
     }
+}
 
-    fn walk(&self, folder: &Path, entries: &mut Vec<PackEntry>) -> io::Result<()> {
-        for entry in fs::read_dir(self.path.join(folder))? {
-            let entry = entry?;
-            let name = folder.join(entry.file_name());
-            unless_missing(entry.metadata().and_then(|file| {
-                if file.is_dir() {
-                    return self.walk(&name, entries);
-                }
-                entries.push(PackEntry {
-                    name: name.to_string_lossy().into(),
-                    size: file.len(),
-                    stored: file.modified()?,
-                });
-                Ok(())
-            }))?;
-        }
-        Ok(())
+fn sorted(list: impl FnOnce(&mut Vec<PackEntry>) -> io::Result<()>) -> io::Result<Vec<PackEntry>> {
+    let mut entries = Vec::new();
+    unless_missing(list(&mut entries))?;
+    entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+    Ok(entries)
+}
+
+fn walk(root: &Path, folder: &Path, entries: &mut Vec<PackEntry>) -> io::Result<()> {
+    for entry in fs::read_dir(root.join(folder))? {
+        let entry = entry?;
+        let name = folder.join(entry.file_name());
+        unless_missing(entry.metadata().and_then(|file| {
+            if file.is_dir() {
+                return walk(root, &name, entries);
+            }
+            entries.push(PackEntry {
+                name: name.to_string_lossy().into(),
+                size: file.len(),
+                stored: file.modified()?,
+            });
+            Ok(())
+        }))?;
     }
+    Ok(())
 }
 
 /// Others delete while this looks.

@@ -19,7 +19,7 @@ use crate::endpoints::Endpoints;
 use crate::files;
 use crate::folder::Folder;
 use crate::gauge::Gauge;
-use crate::pack::{PackEntry, PackError, PackStore};
+use crate::pack::{PackEntry, PackError, PackStore, is_found};
 use crate::rados::Rados;
 use crate::{s3, space};
 
@@ -84,7 +84,7 @@ impl Objects {
         let store = LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
         Ok(Self {
             endpoints: Endpoints::new(vec![Box::new(store.with_fsync(true))], ""),
-            folder: Some(Folder::new(folder.into())),
+            folder: Some(Folder::new(folder.into()).map_err(unavailable)?),
             near_the_end: Default::default(),
             expiry: Default::default(),
             rados: None,
@@ -141,12 +141,25 @@ impl PackStore for Objects {
             }
             space::check(&folder.path, space::LEFT_BY_PACKS + content.len() as u64).map_err(unavailable)?;
         }
-        self.endpoints
-            .call(|store| store.put(&path, content.clone().into()))
-            .await
-            .map(drop)
-            .inspect_err(|error| self.gauge.note_failed_put(&error.to_string()))
-            .map_err(unavailable)
+        let put = || async {
+            self.endpoints
+                .call(|store| store.put(&path, content.clone().into()))
+                .await
+                .map(drop)
+                .inspect_err(|error| self.gauge.note_failed_put(&error.to_string()))
+                .map_err(unavailable)
+        };
+        match &self.folder {
+            Some(folder) => folder.mount.change(path.as_ref(), true, put).await,
+            None => put().await,
+        }
+    }
+
+    async fn has(&self, name: &str) -> Result<bool, PackError> {
+        match &self.folder {
+            Some(folder) => folder.mount.has(Path::from(name).as_ref()).await.map_err(unavailable),
+            None => is_found(self.get(name).await),
+        }
     }
 
     async fn get(&self, name: &str) -> Result<Bytes, PackError> {
@@ -201,6 +214,13 @@ impl PackStore for Objects {
         Ok(entries)
     }
 
+    async fn list_own(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        match &self.folder {
+            Some(root) => root.list_in_one_root(folder).await.map_err(unavailable),
+            None => self.list(folder).await,
+        }
+    }
+
     async fn folders(&self) -> Result<Vec<String>, PackError> {
         let listing = self.endpoints.call(|store| store.list_with_delimiter(None)).await;
         let mut folders: Vec<_> =
@@ -222,7 +242,8 @@ impl PackStore for Objects {
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
         if let Some(root) = &self.folder {
-            return root.delete(name).await.map_err(unavailable);
+            let delete = || async { root.delete(name).await.map_err(unavailable) };
+            return root.mount.change(name, false, delete).await;
         }
         let path = Path::from(name);
         match self.endpoints.call(|store| store.delete(&path)).await {
@@ -250,6 +271,10 @@ impl PackStore for Objects {
 
     fn may_be_unmounted(&self) -> bool {
         self.folder.is_some()
+    }
+
+    fn remounts(&self) -> u64 {
+        self.folder.as_ref().map_or(0, |folder| folder.mount.changes())
     }
 }
 

@@ -56,6 +56,11 @@ pub trait PackStore: Send + Sync + 'static {
     /// Reads a whole pack.
     async fn get(&self, name: &str) -> Result<Bytes, PackError>;
 
+    /// Whether there is an object.
+    async fn has(&self, name: &str) -> Result<bool, PackError> {
+        is_found(self.get(name).await)
+    }
+
     /// Reads exactly a range of a pack. A range that reaches past its end is missing.
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError>;
 
@@ -93,6 +98,12 @@ pub trait PackStore: Send + Sync + 'static {
     /// Whether another store can take its place while it is open, as when a folder's mount goes.
     fn may_be_unmounted(&self) -> bool {
         false
+    }
+
+    /// Rises whenever it finds that this has happened. Between two equal counts, each put, delete, [`Self::has`] and
+    /// [`Self::list_own`] that has succeeded speaks of the same store.
+    fn remounts(&self) -> u64 {
+        0
     }
 
     /// Whether it may carry out a put after the call has ended, or after this process has. See [`crate::watch_puts`].
@@ -150,5 +161,26 @@ pub trait PackStore: Send + Sync + 'static {
     /// Whether a commit group's packs are where a server that has not been told of the group would look.
     fn is_in_first_cell(&self, group: u16) -> bool {
         self.cell_of_group(group) == 0
+    }
+}
+
+pub(crate) fn is_found(read: Result<Bytes, PackError>) -> Result<bool, PackError> {
+    match read {
+        Err(PackError::Missing(_)) => Ok(false),
+        found => found.map(|_| true),
+    }
+}
+
+/// Repeats some calls until all of them have met the same store, whatever is mounted meanwhile.
+pub async fn in_one_mount<T, F: Future<Output = Result<T, PackError>>>(
+    store: &dyn PackStore,
+    calls: impl Fn() -> F,
+) -> Result<T, PackError> {
+    loop {
+        let before = store.remounts();
+        let outcome = calls().await?;
+        if store.remounts() == before {
+            return Ok(outcome);
+        }
     }
 }
