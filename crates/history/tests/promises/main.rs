@@ -12,6 +12,7 @@ mod log;
 mod mend;
 mod model;
 mod proof;
+mod pushed;
 mod scale;
 mod time;
 mod world;

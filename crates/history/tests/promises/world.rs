@@ -266,6 +266,7 @@ impl World {
             history,
             versions,
             stores: self.stores.clone(),
+            logged: Vec::new(),
             rng: Rng::with_seed(id),
         }
     }
@@ -296,6 +297,8 @@ pub struct Database {
     pub history: Arc<History>,
     /// The independent record: every version, whole.
     pub versions: Vec<(Commit, Pages)>,
+    /// The values that it has added to the log.
+    pub logged: Vec<Bytes>,
     pub rng: Rng,
     stores: Arc<Stores>,
 }
@@ -438,6 +441,7 @@ impl Database {
 
     pub async fn log(&mut self, Prepared { record, images, after }: Prepared) -> Commit {
         let write = self.history.log_write(std::slice::from_ref(&record));
+        self.logged.push(pagefold_history::value_in(&write));
         assert_eq!(self.stores.commits.write(vec![write]).await.unwrap(), [true]);
         self.versions.push((record.commit, after));
         self.history.append(record, images);
