@@ -68,6 +68,7 @@ mod storage;
 mod tenant;
 mod throttle;
 mod traffic;
+mod trunk;
 mod trusted_clock;
 mod upgrade;
 mod uploads;

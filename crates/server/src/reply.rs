@@ -9,7 +9,7 @@ use pagefold_format::{Author, Version};
 use pagefold_history::Reservation;
 use pagefold_history::witness::WriterDate;
 use pagefold_protocol::identity::ProcessId;
-use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, transaction};
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, transaction, trunk};
 
 use crate::budget::Charge;
 use crate::expiry::Expiry;
@@ -18,6 +18,7 @@ use crate::region::LastCheck;
 use crate::stages::{Stage, StageTimer};
 use crate::throttle::Throttle;
 use crate::traffic::Traffic;
+use crate::trunk::RelayedClient;
 
 /// A thread keeps no larger buffer for its next answer.
 const LARGEST_KEPT: usize = 128 << 10;
@@ -31,6 +32,11 @@ thread_local! {
 pub trait Peer: Send + Sync {
     /// Sends whole frames without blocking. If the client is gone, or too far behind, it is dropped.
     fn send(&self, frames: &[u8]);
+
+    /// Present if it is behind a relay, which has the pages itself.
+    fn as_relayed(&self) -> Option<&RelayedClient> {
+        None
+    }
 }
 
 /// Answers a request, now or later, from any thread.
@@ -68,6 +74,9 @@ pub struct Reply {
     pub writer_date: Option<WriterDate>,
     /// A commit is acknowledged only if this allows it.
     pub last_check: Option<LastCheck>,
+    /// What a relay has worked out for it.
+    #[expect(dead_code, reason = "no relay sends one yet")]
+    pub precheck: Option<Box<trunk::Precheck>>,
     pub timer: StageTimer,
     /// Where the size of its answer counts.
     pub traffic: Option<Arc<Traffic>>,
@@ -76,6 +85,7 @@ pub struct Reply {
 impl Reply {
     pub fn new(peer: Arc<dyn Peer>, id: u32, version: ProtocolVersion) -> Self {
         Self {
+            precheck: peer.as_relayed().and_then(|client| client.precheck.lock().take()),
             peer,
             id,
             version,
@@ -106,6 +116,18 @@ impl Reply {
         drop(charge);
         self.charge = budget.charge_for(bytes, || true);
         self.charge.is_some()
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.peer.as_relayed().is_some()
+    }
+
+    /// Leaves the answer to the relay that it has come through.
+    pub fn decide(mut self, decision: trunk::Decision) {
+        self.timer.enter(Stage::Answer);
+        if let Some(client) = self.peer.as_relayed().filter(|_| self.id != frame::ONE_WAY) {
+            client.decide(std::mem::replace(&mut self.id, frame::ONE_WAY), decision);
+        }
     }
 
     pub fn answer(self, answer: impl Into<Answer>) {

@@ -27,6 +27,7 @@
 //! | `expected/<database>` | the first group | that it has its name only until a recovery brings some database of that name |
 //! | `untold/<database>` | the first group | what its recovery has lost, until a command has said so |
 //! | `secret` | the first group | what a call from a recovery must prove; see `recovery::calls` |
+//! | `trunk-secret` | every group | what a relay and an owner prove to each other; see `trunk::proof` |
 //! | `suspended/<random>` | every group | databases that another cluster says it has recovered |
 //! | `retiring` | the first group | who may take a step in retiring a cell; see `retirement::turn` |
 //! | `cache/<hash>`, `cache-at/<hash>` | a server's home group | a disk cache, by its place and by its address; see `caches` |

@@ -5,6 +5,8 @@ mod claims;
 mod liveness;
 mod outbox;
 mod reactors;
+#[allow(dead_code, reason = "no relay dials yet")]
+mod trunks;
 mod unauthenticated;
 
 use std::io;
@@ -26,6 +28,8 @@ use tokio::time::{Instant, timeout};
 pub use self::liveness::answer_probes;
 use self::outbox::Outbox;
 pub use self::reactors::{ReactorThreads, Reactors};
+use self::trunks::Wire;
+pub use self::trunks::{Downs, dial};
 use self::unauthenticated::{UnauthenticatedPeer, UnauthenticatedPeers};
 use crate::authorization::Security;
 use crate::budget::Charge;
@@ -120,7 +124,7 @@ async fn serve(
     let ciphertext = session.is_some().then(|| vec![0; 16 << 10]);
     let outbox = Arc::new(Outbox::new(writer, session, Tenants::unauthenticated_budget()));
     outbox.send(&frame::MAGIC);
-    let client_session = ClientSession::new(node.clone(), outbox.clone(), admission_queue, &security);
+    let client_session = ClientSession::new(node.clone(), outbox.clone(), admission_queue.clone(), &security);
     let charge = client_session.authorization.budget.charge(CONNECTION_BYTES).ok_or_else(no_room)?;
     let tenant = client_session.authorization.tenant.clone();
     let inbox = Inbox {
@@ -142,7 +146,7 @@ async fn serve(
         biased;
         // First, or a client that never stops sending would use up each of this task's turns.
         error = outbox.flush() => Err(error),
-        result = inbox.read(unauthenticated_peer, &node) => result,
+        result = inbox.read(unauthenticated_peer, &node, admission_queue, security) => result,
     };
     outbox.close();
     result
@@ -211,8 +215,14 @@ impl Inbox<'_> {
         mut self,
         mut unauthenticated_peer: Option<UnauthenticatedPeer>,
         node: &Arc<Node>,
+        admission_queue: Arc<AdmissionQueue>,
+        security: Security,
     ) -> io::Result<()> {
         let served = self.serve_client(&mut unauthenticated_peer, node).await;
+        if self.decoder.ungreeted().starts_with(&crate::trunk::proof::MAGIC) {
+            let wire = Wire::new(self.socket, self.ciphertext.is_some(), self.decoder, self.outbox.clone());
+            return Box::pin(wire.serve(unauthenticated_peer, node, admission_queue, security)).await;
+        }
         if self.decoder.ungreeted().first() != Some(&CALLING) {
             return served;
         }

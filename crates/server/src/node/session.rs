@@ -105,6 +105,10 @@ impl ClientSession {
         }
     }
 
+    pub fn peer_id(&self) -> PeerId {
+        self.id
+    }
+
     /// Carries out a request, or starts to. It does not wait. `version` is what the client understands.
     pub fn handle(
         &mut self,

@@ -2,6 +2,7 @@
 
 mod panics;
 mod placement;
+mod trunks;
 mod unowned;
 mod writes;
 

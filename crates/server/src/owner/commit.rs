@@ -10,6 +10,7 @@ use pagefold_protocol::transaction::{Answer, Changes, Snapshot};
 use pagefold_store::{StoreError, Write};
 
 use super::Owner;
+use super::relayed::acknowledge_relayed;
 use super::serial::{Input, Receipt, Resolve, Saved, TakeBatch};
 use crate::log::Fate;
 use crate::reader::snapshot_of;
@@ -67,7 +68,7 @@ impl Batch {
     }
 
     fn append(self, fate: Fate) -> Vec<Receipt> {
-        let Self { owner, records, images, .. } = self;
+        let Self { owner, records, images, write } = self;
         if let Fate::Refused(reason) = fate {
             let refuse =
                 if let StoreError::Unreached(_) = reason { Refusal::Later } else { Refusal::Unavailable };
@@ -79,6 +80,7 @@ impl Batch {
             return Vec::new();
         }
         let durable_at = Instant::now();
+        let pushed = owner.trunks.push(&write, records[records.len() - 1].commit);
         // First, since whoever is given a new head is told what has changed up to it.
         owner.served.reader.invalidations.extend(records.iter().zip(&images));
         // The receipts stay until this is done, so that each commit can be found in one place or the other.
@@ -86,7 +88,10 @@ impl Batch {
         records.into_iter().zip(images).for_each(|(record, images)| owner.history.append(record, images));
 
         // Those who wait for these commits' pages are answered first: everyone behind them waits too.
-        let receipts = owner.ask(Saved { count, durable_at });
+        let mut receipts = owner.ask(Saved { count, durable_at });
+        receipts.iter_mut().for_each(acknowledge_relayed);
+        receipts.retain(|receipt| !receipt.askers.is_empty());
+        drop(pushed);
         owner.settled.notify_waiters();
         receipts
     }

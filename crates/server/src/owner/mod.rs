@@ -12,6 +12,7 @@ mod inheritance;
 mod older_changes;
 mod prepare;
 mod reclaiming;
+mod relayed;
 mod reservations;
 mod serial;
 mod settings;
@@ -53,6 +54,7 @@ use crate::reader::Reader;
 use crate::reply::Reply;
 use crate::served::Served;
 use crate::sizes::Sizes;
+use crate::trunk::Trunks;
 
 /// How long an owner that is leaving waits for the writers under way.
 const LAST_CALL: Duration = Duration::from_millis(500);
@@ -67,6 +69,7 @@ pub struct Owner {
     history: Arc<History>,
     /// Its reader serves for as long as the serial part does, and has its locks taken after that part's.
     pub served: Arc<Served>,
+    pub trunks: Trunks,
     older_changes: OlderChanges,
     inheritance: Inheritance,
     lease: Arc<Lease>,
@@ -128,6 +131,7 @@ impl Owner {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
             served: serve(this),
+            trunks: Trunks::after(history.head()),
             ownership: ownership.clone(),
             history: history.clone(),
             older_changes: OlderChanges::default(),
@@ -266,6 +270,7 @@ impl Owner {
     /// Stops for good. Commits under way are abandoned, and their clients ask the next owner.
     pub fn stop(&self) {
         self.tell(Input::Stop);
+        self.trunks.end();
     }
 
     /// Does some of this owner's work in a loop that all share. A panic there is the end of this owner alone.

@@ -106,8 +106,8 @@ pub async fn keep_relays(handovers: &Handovers, rosters: &Rosters) {
     }
 }
 
-fn attached(_entry: &OwnerEntry) -> Vec<String> {
-    Vec::new()
+fn attached(entry: &OwnerEntry) -> Vec<String> {
+    entry.owner.trunks.relays()
 }
 
 /// How many relays a database should get, if it has none.

@@ -93,7 +93,7 @@ impl Region {
     }
 
     /// Stops an owner that began under other ties.
-    pub(super) fn unless_outdated(&self, owner: &Owner) -> Result<(), Refusal> {
+    pub fn unless_outdated(&self, owner: &Owner) -> Result<(), Refusal> {
         if owner.region.is_read_only() == self.is_read_only.load(SeqCst) {
             return Ok(());
         }

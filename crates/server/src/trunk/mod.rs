@@ -1,0 +1,17 @@
+//! The owner's end of each relay's connection. [`pagefold_protocol::trunk`] has the messages, and what their order means.
+//!
+//! An owner has [`Trunks`], into which it pushes its log. Each [`Trunk`] is a queue of what goes down to one relay, and an
+//! [`OwnerEnd`] acts on what comes up. None of them has a socket, or waits for a relay: `net/trunks.rs` does the I/O.
+
+mod client;
+mod end;
+pub mod proof;
+mod queue;
+mod set;
+
+pub use self::client::RelayedClient;
+pub use self::end::OwnerEnd;
+pub use self::queue::Trunk;
+pub use self::set::Trunks;
+#[allow(unused_imports, reason = "no relay dials yet")]
+pub use crate::net::{Downs, dial};

@@ -1,0 +1,101 @@
+//! What waits to go down one trunk. Any thread may add to it, and all of it leaves in one write.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use pagefold_protocol::trunk::Down;
+use pagefold_protocol::{Refusal, frame};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::reply::Peer;
+
+/// No larger buffer is kept from one write to the next.
+const LARGEST_KEPT: usize = 256 << 10;
+
+/// The way to one relay.
+pub struct Trunk {
+    /// The relay's address.
+    pub relay: String,
+    /// Whether clients may be sent there.
+    pub is_serving: AtomicBool,
+    wire: Arc<dyn Peer>,
+    /// `None` once it has ended.
+    queue: Mutex<Option<Queue>>,
+    /// Shared by a database's trunks, and set while their queues have commits beyond the owner's head.
+    is_held: Arc<AtomicBool>,
+    knock: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    frames: Vec<u8>,
+    /// Whether somebody is going to flush it anyway.
+    is_due: bool,
+}
+
+impl Trunk {
+    pub(super) fn new(relay: String, wire: Arc<dyn Peer>, is_held: Arc<AtomicBool>) -> Arc<Self> {
+        let queue = Mutex::new(Some(Queue::default()));
+        Arc::new(Self { relay, is_serving: false.into(), wire, queue, is_held, knock: Notify::new() })
+    }
+
+    pub fn put(&self, message: &Down) {
+        match frame::encode(frame::ONE_WAY, message) {
+            Ok(frame) => self.put_frame(&frame),
+            // The relay would wait for it for ever.
+            Err(error) => self.end(Refusal::Unavailable(error.to_string())),
+        }
+    }
+
+    pub(super) fn put_frame(&self, frame: &[u8]) {
+        if let Some(queue) = &mut *self.queue.lock() {
+            queue.frames.extend_from_slice(frame);
+            if !std::mem::replace(&mut queue.is_due, true) {
+                self.knock.notify_one();
+            }
+        }
+    }
+
+    /// Says that the caller will flush, so that nobody need be woken for what is put until then.
+    pub(super) fn cork(&self) {
+        self.queue.lock().iter_mut().for_each(|queue| queue.is_due = true);
+    }
+
+    /// Sends what has been put. If that is held, whoever holds it will.
+    pub fn flush(&self) {
+        if let Some(queue) = self.queue.lock().as_mut().filter(|_| !self.is_held.load(SeqCst)) {
+            if !queue.frames.is_empty() {
+                self.wire.send(&queue.frames);
+            }
+            queue.frames.clear();
+            queue.frames.shrink_to(LARGEST_KEPT);
+            queue.is_due = false;
+        }
+    }
+
+    /// Sends nothing after this but why.
+    pub fn end(&self, why: Refusal) {
+        let mut queue = self.queue.lock();
+        let Some(Queue { mut frames, .. }) = queue.take() else { return };
+        if self.is_held.load(SeqCst) {
+            frames.clear();
+        }
+        frames
+            .extend(frame::encode(frame::ONE_WAY, &Down::Detached(why)).expect("a refusal fits in a frame"));
+        self.wire.send(&frames);
+        self.knock.notify_one();
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.queue.lock().is_none()
+    }
+
+    /// Sends what other threads put, until it has ended.
+    pub async fn keep_flushing(&self) {
+        while !self.has_ended() {
+            self.knock.notified().await;
+            self.flush();
+        }
+    }
+}
