@@ -188,6 +188,10 @@ pub enum Manage {
     Region(crate::region::Step),
     /// Says that its servers' dates were right from one time to another, whatever its writers' clocks have shown.
     TrustDates(Timestamp, Timestamp),
+    /// Gives every table loose ids, but for those with these names. Any later `Set` of the ids ends that.
+    SetExactTables(#[serde(deserialize_with = "crate::bounded::list")] Vec<String>),
+    /// Shows those names.
+    ExactTables,
 }
 
 impl Manage {
@@ -196,6 +200,8 @@ impl Manage {
         use Manage::*;
         match self {
             Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) | TrustDates(..) => true,
+            SetExactTables(_) => true,
+            ExactTables => false,
             // A follower has the source to go by, however late a step comes.
             Region(_) => false,
             // The server does these unasked too.
@@ -272,6 +278,17 @@ pub enum Answer {
     Present(Present),
     /// For a purge that has done all that it can, with the reasons why that may not be all.
     Unfinished(crate::storage::Report, Vec<String>),
+    /// For `ExactTables`.
+    ExactTables(ExactTables),
+}
+
+/// The tables that keep exact ids, though a database's others have loose ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExactTables {
+    /// Their names, which follow a rename.
+    pub names: Vec<String>,
+    /// Those that have gone, and may be any other table by now. While there is one, all ids are exact.
+    pub missing: Vec<String>,
 }
 
 /// What time it is in a cluster.

@@ -31,24 +31,75 @@ pub struct ValidationMode {
     pub is_forced: bool,
     /// Whether reads may be of columns, and changes merges.
     pub is_by_columns: bool,
+    /// The tables that keep exact ids under [`Ids::Loose`].
+    pub exact: ExactRoots,
+}
+
+/// The roots of the first few tables that keep exact ids. It is only advice: whoever asks for loose ids in such a table is
+/// given exact ones, and waits longer for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ExactRoots([u32; 32]);
+
+impl ExactRoots {
+    /// Those that it has.
+    pub fn iter(&self) -> impl Iterator<Item = PageNo> {
+        self.0.iter().copied().take_while(|root| *root != 0).map(PageNo)
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.iter().next().is_none()
+    }
+}
+
+impl FromIterator<PageNo> for ExactRoots {
+    fn from_iter<I: IntoIterator<Item = PageNo>>(roots: I) -> Self {
+        let mut first = Self::default();
+        first.0.iter_mut().zip(roots).for_each(|(place, root)| *place = root.0);
+        first
+    }
 }
 
 /// A [`ValidationMode`] as it is sent. Version 3 had only the lower of the two flags.
 #[derive(Serialize, Deserialize)]
 struct SentMode {
-    ids: Ids,
+    ids: SentIds,
     flags: u8,
 }
 
+/// The [`Ids`], and since version 7 their exceptions.
+#[derive(Serialize, Deserialize)]
+enum SentIds {
+    Exact,
+    Loose,
+    Declared,
+    Ordered,
+    LooseExcept(Vec<PageNo>),
+}
+
 impl From<ValidationMode> for SentMode {
-    fn from(ValidationMode { ids, is_forced, is_by_columns }: ValidationMode) -> Self {
+    fn from(ValidationMode { ids, is_forced, is_by_columns, exact }: ValidationMode) -> Self {
+        let ids = match ids {
+            Ids::Exact => SentIds::Exact,
+            Ids::Loose if exact.is_empty() => SentIds::Loose,
+            Ids::Loose => SentIds::LooseExcept(exact.iter().collect()),
+            Ids::Declared => SentIds::Declared,
+            Ids::Ordered => SentIds::Ordered,
+        };
         Self { ids, flags: u8::from(is_forced) | u8::from(is_by_columns) << 1 }
     }
 }
 
 impl From<SentMode> for ValidationMode {
     fn from(SentMode { ids, flags }: SentMode) -> Self {
-        Self { ids, is_forced: flags & 1 != 0, is_by_columns: flags & 2 != 0 }
+        let (ids, exact) = match ids {
+            SentIds::Exact => (Ids::Exact, ExactRoots::default()),
+            SentIds::Loose => (Ids::Loose, ExactRoots::default()),
+            SentIds::LooseExcept(roots) => (Ids::Loose, roots.into_iter().collect()),
+            SentIds::Declared => (Ids::Declared, ExactRoots::default()),
+            SentIds::Ordered => (Ids::Ordered, ExactRoots::default()),
+        };
+        Self { ids, is_forced: flags & 1 != 0, is_by_columns: flags & 2 != 0, exact }
     }
 }
 

@@ -319,6 +319,11 @@ impl Node {
                 self.require_upgrade(setting.since(), &format!("set {setting}")).await?;
                 owner.set(setting).await.map(|()| Answer::Done)?
             }
+            Manage::ExactTables => admin::Answer::ExactTables(owner.exact_tables()).into(),
+            Manage::SetExactTables(names) => {
+                self.require_upgrade(pagefold_protocol::ProtocolVersion::V7, "set ids loose --exact").await?;
+                owner.set_exact_tables(&names).await.map(|()| Answer::Done)?
+            }
             // A tenant must not be able to put its load where it harms others.
             Manage::Move(_) | Manage::Unassign if !requester.grant.databases.is_everything() => {
                 return Err(denied("moving a database needs a token for all databases, *"));
@@ -488,6 +493,7 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
             ("trust-dates", format!("from {} to {}", words::time(*from), words::time(*to)))
         }
         Manage::Set(setting) => ("set", setting.to_string()),
+        Manage::SetExactTables(names) => ("set", format!("ids loose --exact {}", names.join(","))),
         Manage::Move(server) => ("move", format!("to {server}")),
         Manage::Unassign => ("move", "to wherever it fits".into()),
         Manage::Collect(_) => ("gc", format!("at version {head}")),
@@ -507,6 +513,7 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         | Manage::VerifyIndexes
         | Manage::Activity
         | Manage::Settings
+        | Manage::ExactTables
         | Manage::Validation
         | Manage::Hold(None)
         | Manage::Feed(_)

@@ -18,6 +18,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Info { listing, owner, epoch, head, oldest, retention, stored_bytes, .. } =
         admin.info(args.name.as_str())?;
     let [validation, ids] = admin.settings(args.name.as_str())?.each().map(|setting| setting.words().1);
+    let exact = admin.ids(args.name.as_str())?.exact;
+    if !exact.missing.is_empty() {
+        output::warn(&[format!(
+            "every table has exact ids, since {} has gone; run `pagefold set {} ids loose --exact TABLE,TABLE` again",
+            exact.missing.join(", "),
+            args.name
+        )]);
+    }
     let hold = admin.hold(args.name.as_str(), None)?;
     let storage = admin.storage(args.name.as_str())?;
     let storage = storage.as_ref();
@@ -39,6 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "retention": output::duration(retention),
         "validation": validation,
         "ids": ids,
+        "exact_ids_in": (!exact.names.is_empty()).then(|| exact.names.join(",")),
         "secure_delete": if storage.is_some_and(|it| it.zeroes) { "on" } else { "off" },
         "held_until": hold.map(output::time),
         "stored": stored_bytes,

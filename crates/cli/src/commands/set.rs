@@ -1,4 +1,5 @@
-use pagefold_client::Setting;
+use anyhow::ensure;
+use pagefold_client::{IdChoice, Setting};
 
 use crate::each::Each;
 use crate::options::admin;
@@ -12,7 +13,8 @@ use crate::pattern::Pattern;
 /// With `ids exact`, the default, the ids that SQLite assigns rise in commit order and have no gaps. `ids ordered`
 /// lets them have gaps, so that transactions with a varying number of inserts run side by side. `ids loose` lets them commit
 /// out of order too, so that no writer waits for another's id. `ids declared`
-/// allows that only of the hidden rowids of a table with another PRIMARY KEY.
+/// allows that only of the hidden rowids of a table with another PRIMARY KEY. `ids loose --exact orders,invoices` keeps
+/// those tables' ids exact, also if they are renamed.
 ///
 /// `secure_delete on` clears the bytes of whatever is deleted from then on, so that `pagefold gc --purge` can erase it.
 ///
@@ -25,11 +27,19 @@ pub struct Args {
     setting: String,
     /// `columns`, `rows` or `pages` for validation, `exact`, `ordered`, `declared` or `loose` for ids, `on` or `off` for secure_delete
     value: String,
+    /// With `ids loose`: the tables that keep exact ids, such as those that are numbered for people
+    #[arg(long, value_name = "TABLE,TABLE", value_delimiter = ',')]
+    exact: Vec<String>,
     #[command(flatten)]
     each: Each,
 }
 
-pub fn run(Args { pattern, setting, value, each }: Args) -> anyhow::Result<()> {
+pub fn run(Args { pattern, setting, value, exact, each }: Args) -> anyhow::Result<()> {
     let (setting, admin) = (Setting::parse(&setting, &value)?, admin()?);
+    if let Setting::Ids(ids) = setting {
+        let choice = IdChoice::new(ids, &exact)?;
+        return each.run_on(&admin, &pattern, |name| Ok(admin.set_ids(name, &choice).map(|()| format!("has ids {choice}"))?));
+    }
+    ensure!(exact.is_empty(), "--exact goes only with `ids loose`");
     each.run_on(&admin, &pattern, |name| Ok(admin.set(name, setting).map(|()| format!("has {setting}"))?))
 }

@@ -467,6 +467,11 @@ impl Connection {
         self.session.remote.database()
     }
 
+    /// What looks after its database, with the same token, and that database's name.
+    pub fn admin(&self) -> (crate::Admin, String) {
+        (crate::Admin::new(self.client.clone()), self.session.remote.name().to_string())
+    }
+
     /// The version that this connection last read or committed.
     pub fn version(&self) -> Version {
         self.latest().version

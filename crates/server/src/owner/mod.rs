@@ -8,6 +8,7 @@ mod admission;
 mod commit;
 mod delivery;
 mod dispatch;
+mod exact_tables;
 mod inheritance;
 mod older_changes;
 mod prepare;
@@ -75,6 +76,7 @@ pub struct Owner {
     lease: Arc<Lease>,
     log: Log,
     settings: SettingsCache,
+    following: exact_tables::Following,
     forces_rows: bool,
     serial: Serial,
     uploads: Uploads,
@@ -139,6 +141,7 @@ impl Owner {
             lease: lease.clone(),
             log,
             settings,
+            following: Default::default(),
             forces_rows: turns.forces_rows,
             serial,
             uploads: Uploads::default(),
@@ -183,6 +186,7 @@ impl Owner {
 
     /// Changes a setting durably, and obeys it from then on.
     pub async fn set(self: &Arc<Self>, setting: Setting) -> Result<(), Refusal> {
+        let _alone = self.following.storing.lock().await;
         if setting == Setting::Ids(Ids::Loose) {
             self.store_setting(LOOSE_IN_EVERY_TABLE).await?;
         }
@@ -213,6 +217,7 @@ impl Owner {
         self.sweep_submissions();
         self.older_changes.tick();
         self.tick_inheritance();
+        self.tick_exact_tables();
         self.tell(Input::Second { is_unread: self.served.reader.tick() });
         self.uploads.tick();
         self.uploads.retain(|caller| self.served.reader.has_pinned(caller));

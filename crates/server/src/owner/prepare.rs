@@ -55,6 +55,32 @@ impl Owner {
         conditions: Conditions,
         reply: Reply,
     ) {
+        if !self.must_follow_schema_for(&conditions.rows, commit.footprint.snapshot)
+            || self.status().has_reservation(caller)
+        {
+            return self.check_and_propose(caller, limits, commit, conditions, reply);
+        }
+        // It must not become a version of this owner's while the schema is followed.
+        if commit.footprint.snapshot > self.history.head().version {
+            return reply.refuse(behind());
+        }
+        let owner = self.clone();
+        tokio::spawn(async move {
+            match owner.follow_schema().await {
+                Ok(()) => owner.check_and_propose(caller, limits, commit, conditions, reply),
+                Err(refusal) => reply.refuse(refusal),
+            }
+        });
+    }
+
+    fn check_and_propose(
+        self: &Arc<Self>,
+        caller: Caller,
+        limits: Limits,
+        commit: Commit,
+        conditions: Conditions,
+        reply: Reply,
+    ) {
         let (epoch, snapshot) = (self.history.epoch(), commit.footprint.snapshot);
         if commit.epoch > epoch || snapshot > self.history.head().version {
             return reply.refuse(behind());
@@ -129,7 +155,7 @@ impl Owner {
         let may_be_loose = |table| match validation_mode.ids {
             Ids::Exact | Ids::Ordered => false,
             Ids::Declared => rows.max_rowids.contains(&MaxRowid::Hidden(table)),
-            Ids::Loose => true,
+            Ids::Loose => !self.settings.keeps_exact(table),
         };
         let is_good = |table, allocation: &RowidAllocation| {
             may_be_loose(table)
@@ -140,7 +166,7 @@ impl Owner {
             MaxRowid::Loose(counter, allocation) if !is_good(counter.table, allocation) => {
                 Some(counter.table)
             }
-            MaxRowid::AtMost(counter, _) if !matches!(validation_mode.ids, Ids::Ordered | Ids::Loose) => {
+            MaxRowid::AtMost(counter, _) if !matches!(validation_mode.ids, Ids::Ordered | Ids::Loose) || self.settings.keeps_exact(counter.table) => {
                 Some(counter.table)
             }
             _ => None,

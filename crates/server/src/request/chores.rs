@@ -59,7 +59,8 @@ impl Profile {
             Drop | Discard | Hold(Some(_)) | Retain(_) | Collect(_) | Set(_) | Move(_) | Unassign => {
                 ADMINISTER
             }
-            TrustDates(..) => ADMINISTER,
+            TrustDates(..) | SetExactTables(_) => ADMINISTER,
+            ExactTables => BROWSE,
             // A loan has the whole history, and so needs a token for all databases too.
             Lend | RenewLoan { .. } => ADMINISTER,
             Region(region::Step::Read { most_bytes, .. }) => {

@@ -222,7 +222,7 @@ impl<'a> Planner<'a> {
         match self.rows.validation_mode.ids {
             Ids::Exact | Ids::Ordered => false,
             Ids::Declared => self.statement.program.has_other_key(counter.table),
-            Ids::Loose => true,
+            Ids::Loose => self.rows.validation_mode.exact.iter().all(|root| root != counter.table),
         }
     }
 

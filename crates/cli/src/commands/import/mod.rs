@@ -1,6 +1,7 @@
 mod folder;
 #[cfg(test)]
 mod fuzz;
+mod ids;
 mod retire;
 
 use std::os::unix::fs::FileExt;
@@ -80,7 +81,7 @@ fn import(file: &Path, name: &Name, manner: Manner) -> anyhow::Result<()> {
         output::size(source.shape.file_size())
     ))?;
     match (has_exact_ids(name), &tables.of_children) {
-        (true, Some(table)) => output::print(suggestion(table, name)),
+        (true, Some(table)) => ids::choose(table, name),
         (false, _) if !tables.with_other_keys.is_empty() => {
             output::print(notice(&tables.with_other_keys, name))
         }
@@ -151,14 +152,6 @@ fn retire_imported(file: &Path, name: &Name, note: Option<Label>) -> anyhow::Res
 fn has_exact_ids(name: &Name) -> bool {
     let ids = || anyhow::Ok(admin()?.settings(name.as_str())?.ids);
     ids().ok().is_none_or(|ids| ids == Ids::Exact)
-}
-
-fn suggestion(table: &str, name: &Name) -> String {
-    format!(
-        "Transactions that add a varying number of rows to a table such as {} will take turns, so that its ids have no gaps.\n\
-         If gaps do no harm, run `pagefold set {name} ids ordered`.",
-        output::harmless(table)
-    )
 }
 
 fn notice(tables: &[String], name: &Name) -> String {

@@ -1,0 +1,275 @@
+//! `ids loose --exact`: which tables keep exact ids, and following them through changes of the schema.
+//!
+//! The list is stored with each table's root. Writers are advised by those roots, which may be out of date. A commit with loose
+//! ids is judged only once the list has been held against its own schema. journal/ids-for-each-table.md has the reasons.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use pagefold_format::collation::Encoding;
+use pagefold_format::{Page, PageNo, Version, schema, schema_table, tree};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::admin::ExactTables;
+use pagefold_protocol::rows::{MaxRowid, Rows};
+use serde::{Deserialize, Serialize};
+
+use super::Owner;
+
+/// The list is stored as the value of `ids`, after these words. A release that does not know them keeps all ids exact.
+const STORED_AS: &str = "loose, and exact in ";
+const MOST_NAMED: usize = 256;
+
+/// The tables that keep exact ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct List(Vec<(String, Place)>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Place {
+    Root(PageNo),
+    /// It has been dropped, or is yet to be made.
+    Absent,
+    /// It has gone, and may be any other table by now. So all have exact ids.
+    Missing,
+}
+
+/// The name and the root of each table in one version.
+#[derive(Clone, Default)]
+struct Tables(Vec<(String, PageNo)>);
+
+impl Tables {
+    fn named(&self, name: &str) -> Option<&(String, PageNo)> {
+        self.0.iter().find(|(own, _)| own.eq_ignore_ascii_case(name))
+    }
+}
+
+impl List {
+    pub fn from_stored(value: &str) -> Option<Self> {
+        serde_json::from_str(value.strip_prefix(STORED_AS)?).ok()
+    }
+
+    fn to_stored(&self) -> String {
+        format!("{STORED_AS}{}", serde_json::to_string(self).expect("names and numbers have a JSON form"))
+    }
+
+    /// A name that is not a table's is most likely a slip, unless there are no tables yet.
+    fn of(names: &[String], tables: &Tables) -> Result<Self, String> {
+        if !(1..=MOST_NAMED).contains(&names.len()) || names.iter().any(|it| !(1..=256).contains(&it.len())) {
+            return Err(format!("--exact takes 1 to {MOST_NAMED} names of tables, each of 1 to 256 bytes"));
+        }
+        let mut list = Self(Vec::new());
+        for name in names {
+            match tables.named(name) {
+                Some((name, root)) => list.put(name, Place::Root(*root)),
+                None if tables.0.is_empty() => list.put(name, Place::Absent),
+                None => return Err(format!("there is no table {name}, so the ids stay as they were")),
+            }
+        }
+        Ok(list)
+    }
+
+    fn put(&mut self, name: &str, place: Place) {
+        if !self.0.iter().any(|(own, _)| own.eq_ignore_ascii_case(name)) {
+            self.0.push((name.into(), place));
+        }
+    }
+
+    /// The list for a later schema. `before` is the one that it was right for, if that is known.
+    ///
+    /// A table that is made anew, or vacuumed, keeps its name. One that is renamed keeps its root. In doubt, both count.
+    fn follow(&self, before: Option<&Tables>, now: &Tables) -> Self {
+        let is_new = |name: &str| before.is_none_or(|it| it.named(name).is_none());
+        let mut list = Self(Vec::new());
+        for (name, place) in &self.0 {
+            let namesake = now.named(name);
+            let heir = now.0.iter().find(|(_, root)| *place == Place::Root(*root));
+            let heir = heir.filter(|(heir, _)| namesake.is_none() || is_new(heir));
+            namesake.into_iter().chain(heir).for_each(|(name, root)| list.put(name, Place::Root(*root)));
+            match place {
+                _ if namesake.or(heir).is_some() => {}
+                Place::Root(_) if now.0.iter().any(|(other, _)| is_new(other)) => list.put(name, Place::Missing),
+                Place::Root(_) | Place::Absent => list.put(name, Place::Absent),
+                Place::Missing => list.put(name, Place::Missing),
+            }
+        }
+        list
+    }
+
+    pub fn roots(&self) -> impl Iterator<Item = PageNo> {
+        self.0.iter().filter_map(|(_, place)| if let Place::Root(root) = place { Some(*root) } else { None })
+    }
+
+    /// Whether no table may have loose ids, since one of the list's can't be found.
+    pub fn covers_all(&self) -> bool {
+        self.0.iter().any(|(_, place)| *place == Place::Missing)
+    }
+
+    pub fn covers(&self, table: PageNo) -> bool {
+        self.covers_all() || self.roots().any(|root| root == table)
+    }
+
+    fn report(&self) -> ExactTables {
+        let missing = self.0.iter().filter(|(_, place)| *place == Place::Missing);
+        ExactTables {
+            names: self.0.iter().map(|(name, _)| name.clone()).collect(),
+            missing: missing.map(|(name, _)| name.clone()).collect(),
+        }
+    }
+}
+
+/// How far an owner has followed its schema.
+#[derive(Default)]
+pub struct Following {
+    last: ArcSwapOption<Followed>,
+    /// Held while the setting `ids` is stored, so that following never undoes a change of it.
+    pub storing: tokio::sync::Mutex<()>,
+}
+
+/// A list that is right for one version.
+struct Followed {
+    version: Version,
+    list: List,
+    tables: Arc<Tables>,
+}
+
+impl Owner {
+    /// The tables that keep exact ids though the others have loose ones.
+    pub fn exact_tables(&self) -> ExactTables {
+        self.settings.exact_tables().map(|list| list.report()).unwrap_or_default()
+    }
+
+    /// Gives every table loose ids but these, durably.
+    pub async fn set_exact_tables(self: &Arc<Self>, names: &[String]) -> Result<(), Refusal> {
+        let _alone = self.following.storing.lock().await;
+        let version = self.history.head().version;
+        let tables = Arc::new(self.tables_at(version).await?);
+        let list = List::of(names, &tables).map_err(Refusal::Invalid)?;
+        self.store_setting(("ids", &list.to_stored())).await?;
+        self.following.last.store(Some(Followed { version, list, tables }.into()));
+        Ok(())
+    }
+
+    /// Whether it is too early to say that a writer may have these ids. If the schema has changed since its snapshot, it loses anyway.
+    pub(super) fn must_follow_schema_for(&self, rows: &Rows, snapshot: Version) -> bool {
+        rows.max_rowids.iter().any(|it| matches!(it, MaxRowid::Loose(..))) && !self.has_followed_schema(snapshot)
+    }
+
+    fn has_followed_schema(&self, version: Version) -> bool {
+        let Some(list) = self.settings.exact_tables() else { return true };
+        self.following.last.load().as_ref().filter(|it| it.list == *list).is_some_and(|last| {
+            let first = || self.history.versions().cached(PageNo::FIRST, version).flatten();
+            version <= last.version || first().is_some_and(|it| it.written <= last.version)
+        })
+    }
+
+    /// Keeps the advice to writers fresh. A follower has its list from its source.
+    pub(super) fn tick_exact_tables(self: &Arc<Self>) {
+        if !self.has_followed_schema(self.history.head().version)
+            && self.history.mirrored_through().is_none()
+            && self.following.storing.try_lock().is_ok()
+        {
+            let owner = self.clone();
+            tokio::spawn(async move { owner.follow_schema().await });
+        }
+    }
+
+    /// Makes the stored list right for the newest version.
+    pub(super) async fn follow_schema(self: &Arc<Self>) -> Result<(), Refusal> {
+        let _alone = self.following.storing.lock().await;
+        let version = self.history.head().version;
+        let Some(stored) = self.settings.exact_tables().filter(|_| !self.has_followed_schema(version)) else {
+            return Ok(());
+        };
+        let last = self.following.last.load_full().filter(|it| it.list == *stored);
+        let tables = Arc::new(self.tables_at(version).await?);
+        let list = stored.follow(last.as_ref().map(|it| &*it.tables), &tables);
+        if list != *stored {
+            self.store_setting(("ids", &list.to_stored())).await?;
+            let ExactTables { missing, .. } = list.report();
+            if !missing.is_empty() {
+                tracing::warn!(
+                    database = %self.ownership.listing.name,
+                    "every table has exact ids, since {} has gone; run `pagefold set NAME ids loose --exact TABLES` again",
+                    missing.join(", ")
+                );
+            }
+        }
+        self.following.last.store(Some(Followed { version, list, tables }.into()));
+        Ok(())
+    }
+
+    /// A schema that can't be read has none.
+    async fn tables_at(&self, version: Version) -> Result<Tables, Refusal> {
+        let versions = self.history.versions();
+        let _pin = versions.pin(version).map_err(|error| self.failed(error))?;
+        let (mut walk, mut pages) = (schema::Walk::default(), HashMap::<PageNo, Page>::new());
+        let mut wanted = walk.next_page();
+        while let Some(number) = wanted {
+            let Some(stored) = versions.read(number, version).await.map_err(|it| self.failed(it))? else { break };
+            walk.visit(number, &stored.page);
+            pages.insert(number, stored.page);
+            wanted = walk.next_page();
+            if wanted.is_none() {
+                match tables_in(&pages) {
+                    Ok(tables) => return Ok(tables),
+                    // It is an overflow page.
+                    Err(tree::Error::Missing(page)) => wanted = Some(page),
+                    Err(_) => break,
+                }
+            }
+        }
+        Ok(Tables::default())
+    }
+}
+
+fn tables_in(pages: &HashMap<PageNo, Page>) -> Result<Tables, tree::Error> {
+    let read = |number| pages.get(&number).cloned().ok_or(tree::Error::Missing(number));
+    let first = read(PageNo::FIRST)?;
+    let header = pagefold_format::header::Header::parse(&first).ok_or(tree::Error::Malformed)?;
+    let text = |stored: &[u8]| String::from_utf8_lossy(&Encoding::of(&first).decode(stored)).into_owned();
+    let rows = schema_table::rows(header.page_size, read)?;
+    let tables = rows.iter().filter(|row| text(row.kind()) == "table");
+    Ok(Tables(tables.filter_map(|row| Some((text(row.name()), row.root()?))).collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tables(all: &[(&str, u32)]) -> Tables {
+        Tables(all.iter().map(|(name, root)| (name.to_string(), PageNo(*root))).collect())
+    }
+
+    /// The roots with exact ids after a change, by an owner that has seen the schema before it, and by one that has not.
+    fn exact_after(change: &[(&str, u32)]) -> [Vec<u32>; 2] {
+        let (before, now) = (tables(&[("orders", 2), ("items", 3)]), tables(change));
+        let list = List::of(&["Orders".into()], &before).unwrap();
+        [Some(&before), None].map(|before| {
+            let followed = List::from_stored(&list.follow(before, &now).to_stored()).unwrap();
+            assert_eq!(followed.follow(Some(&now), &now), followed);
+            now.0.iter().filter(|(_, root)| followed.covers(*root)).map(|(_, root)| root.0).collect()
+        })
+    }
+
+    #[test]
+    fn a_table_keeps_exact_ids_when_it_is_renamed_made_anew_or_vacuumed() {
+        assert_eq!(exact_after(&[("sales", 2), ("items", 3)]), [[2], [2]]);
+        assert_eq!(exact_after(&[("items", 3), ("orders", 4)]), [[4], [4]]);
+        assert_eq!(exact_after(&[("old", 2), ("items", 3), ("orders", 4)]), [[2, 4], [2, 4]]);
+        assert_eq!(exact_after(&[("items", 2), ("orders", 3)]), [vec![3], vec![2, 3]]);
+    }
+
+    #[test]
+    fn all_tables_have_exact_ids_if_one_that_has_gone_may_be_any_of_them() {
+        assert_eq!(exact_after(&[("items", 3), ("sales", 4)]), [[3, 4], [3, 4]]);
+        assert_eq!(exact_after(&[("items", 3)]), [vec![], vec![3]]);
+    }
+
+    #[test]
+    fn an_unknown_name_is_refused_unless_there_are_no_tables_yet() {
+        let (names, shop) = (["ordrs".into()], tables(&[("orders", 2), ("ordrs", 3)]));
+        assert!(List::of(&names, &tables(&[("orders", 2)])).unwrap_err().contains("no table ordrs"));
+        let early = List::of(&names, &Tables::default()).unwrap();
+        assert_eq!(Vec::from_iter(early.follow(None, &shop).roots()), [PageNo(3)]);
+    }
+}
