@@ -120,6 +120,11 @@ impl Story {
         self
     }
 
+    fn exact_in(&mut self, table: &str) -> &mut Self {
+        self.record.exact_tables.push(table.into());
+        self
+    }
+
     fn ordered(&mut self) -> &mut Self {
         self.record.ids = Ids::Ordered;
         self
@@ -454,6 +459,8 @@ fn exact_ids_are_never_skipped_or_out_of_order_and_loose_ones_may_be() {
     for ids in [[2, 3], [1, 3], [2, 1]] {
         billed(ids).breaks(&[REPLAY, IDS]);
         billed(ids).loose().breaks(&[]);
+        billed(ids).loose().exact_in("notes").breaks(&[]);
+        billed(ids).loose().exact_in("bills").breaks(&[REPLAY, IDS]);
     }
     billed([2, 5]).ordered().breaks(&[]);
     billed([5, 2]).ordered().breaks(&[REPLAY, IDS]);

@@ -59,16 +59,15 @@ impl fmt::Display for IdChoice {
 impl Admin {
     /// What is promised of a database's ids.
     pub fn ids(&self, name: &str) -> Result<IdChoice, Error> {
-        let ids = self.settings(name)?.ids;
-        let network = &self.client.process()?.network;
+        let (ids, network) = (self.settings(name)?.ids, &self.client.process()?.network);
         let version = || Remote::open(network, &name.parse()?, false, |remote, _| Ok(remote.version()));
-        if ids != Ids::Loose || version()? < ProtocolVersion::V7 {
-            return Ok(IdChoice { ids, exact: ExactTables::default() });
-        }
-        match self.manage(name, Manage::ExactTables)? {
-            Answer::Admin(admin::Answer::ExactTables(exact)) => Ok(IdChoice { ids, exact }),
-            _ => Err(Error::unexpected_answer()),
-        }
+        let exact = match (ids == Ids::Loose).then(|| self.manage(name, Manage::ExactTables)) {
+            None => ExactTables::default(),
+            Some(Ok(Answer::Admin(admin::Answer::ExactTables(exact)))) => exact,
+            Some(Err(Error::Unavailable(_))) if version()? < ProtocolVersion::V7 => ExactTables::default(),
+            Some(answer) => return Err(answer.err().unwrap_or_else(Error::unexpected_answer)),
+        };
+        Ok(IdChoice { ids, exact })
     }
 
     /// Changes that. The owner obeys it by the time this returns.

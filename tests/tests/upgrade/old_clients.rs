@@ -80,6 +80,7 @@ pagefold_tests::test_previous_release!(
     the_releases_validate_each_other_by_rows,
     old_writers_and_new_ones_are_serializable_together,
     old_writers_keep_ordered_ids_in_order,
+    old_writers_leave_no_gap_in_a_table_that_keeps_exact_ids,
 );
 
 fn an_old_extension_refuses_a_copy_that_has_overtaken_it(old: Release) {
@@ -171,4 +172,14 @@ fn old_writers_keep_ordered_ids_in_order(old: Release) {
     server.command(&["set", "shop", "ids", "ordered"]);
     (0..10).for_each(|_| load.progress());
     load.check();
+}
+
+fn old_writers_leave_no_gap_in_a_table_that_keeps_exact_ids(old: Release) {
+    let server = Pagefold::serve_with(&["--force-rows"]);
+    let mut load = MixedLoad::start(&old, &server.url, &["shop"]);
+    server.command(&["set", "shop", "ids", "loose", "--exact", "notes"]);
+    (0..10).for_each(|_| load.progress());
+    load.check();
+    let gaps = server.open("shop").query_row("SELECT max(id) - count(*) FROM notes", [], |row| row.get(0));
+    assert_eq!(gaps, Ok(0));
 }

@@ -1,6 +1,7 @@
 //! How writers behave toward each other, and what they do to the file.
 
 mod checks;
+mod exact_tables;
 mod exclusive;
 mod first_attempts;
 mod generality;

@@ -303,8 +303,10 @@ pub(crate) fn prepare(
                     recorder.write(&Event::Window(database.name().into(), window))?;
                 }
                 Subject::Sql(position) => {
-                    let (setting, value) = Setting::Ids(sql::client::DATABASES[position].ids).words();
-                    cluster.command(&["set", &name, setting, value])?;
+                    let sql::client::Database { ids, exact_tables, .. } = sql::client::DATABASES[position];
+                    let (setting, value) = Setting::Ids(ids).words();
+                    let exact = exact_tables.iter().flat_map(|table| ["--exact", table]);
+                    cluster.command(&Vec::from_iter(["set", &name, setting, value].into_iter().chain(exact)))?;
                 }
             }
         }

@@ -116,6 +116,8 @@ pub struct Record {
     pub database: String,
     /// What its `ids` were set to.
     pub ids: Ids,
+    /// The tables that kept exact ids all the same.
+    pub exact_tables: Vec<String>,
     /// All connections to it.
     pub sessions: Vec<Session>,
     /// Copies by version. The first was made before any session began, and the last after all had ended.
@@ -128,7 +130,12 @@ impl Record {
         folder.join(format!("{version}.sqlite"))
     }
 
-    /// The file whose presence says that a database has this setting.
+    /// What is promised of one table's ids.
+    pub fn ids_of(&self, table: &str) -> Ids {
+        if self.exact_tables.iter().any(|name| name == table) { Ids::Exact } else { self.ids }
+    }
+
+    /// The file whose presence says that a database has this setting. Its lines are the tables that keep exact ids.
     pub fn ids_path(folder: &Path, ids: Ids) -> PathBuf {
         folder.join(format!("ids-{}", Setting::Ids(ids).words().1))
     }
@@ -145,6 +152,8 @@ impl Record {
             .into_iter()
             .find(|ids| Self::ids_path(folder, *ids).exists());
         let mut record = Self { database: stem(folder), ids: ids.unwrap_or(Ids::Exact), ..Self::default() };
+        let exact_tables = ids.map(|ids| std::fs::read_to_string(Self::ids_path(folder, ids))).transpose()?;
+        record.exact_tables = exact_tables.unwrap_or_default().lines().map(String::from).collect();
         for path in files_in(folder)? {
             match path.extension().and_then(|extension| extension.to_str()) {
                 Some("jsonl") => read_events(&path, |event| record.add(event))?,

@@ -63,7 +63,7 @@ fn walk(record: &Record, makers: &BTreeMap<u64, &Attempt>) -> Result<Vec<String>
             match (makers.get(&version), &previous, &copy) {
                 (Some(maker), ..) => {
                     for id in kept_ids(maker, &sequence.table) {
-                        violations.extend(sequence.take(id, maker, record.ids));
+                        violations.extend(sequence.take(id, maker, record.ids_of(&sequence.table)));
                     }
                 }
                 (None, Some(before), Some(after)) => {
@@ -71,7 +71,7 @@ fn walk(record: &Record, makers: &BTreeMap<u64, &Attempt>) -> Result<Vec<String>
                     for id in &after.rowids(&sequence.table)? - &before.rowids(&sequence.table)? {
                         // It may have deleted rows that it had made, so a gap proves nothing.
                         sequence.is_known = false;
-                        violations.extend(sequence.take(id, &maker, record.ids));
+                        violations.extend(sequence.take(id, &maker, record.ids_of(&sequence.table)));
                     }
                 }
                 (None, ..) => sequence.is_known = false,

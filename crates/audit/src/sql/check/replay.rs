@@ -33,7 +33,7 @@ struct Place<'a> {
 /// Which ids an attempt may have been given, besides those of one SQLite.
 #[derive(Clone, Copy)]
 struct Leeway<'a> {
-    ids: Ids,
+    record: &'a Record,
     may_be_ahead: bool,
     /// The contents after and before a version that nobody was told of, which show the id that it took.
     change: Option<(&'a Contents, &'a Contents)>,
@@ -43,9 +43,9 @@ impl Leeway<'_> {
     /// The call with which plain SQLite does what a step did.
     fn call_for(self, plain: &Plain, step: &Exchange) -> Result<Call> {
         let Some(table) = step.call.assigns_id_in() else { return Ok(step.call.clone()) };
-        let is_loose = plain.has_loose_ids(table, self.ids)?;
+        let is_loose = plain.has_loose_ids(table, self.record.ids_of(table))?;
         let saved_id = || self.change.and_then(|(after, before)| after.new_rowid(before, table));
-        let may_be_ahead = self.may_be_ahead || self.ids == Ids::Ordered;
+        let may_be_ahead = self.may_be_ahead || self.record.ids == Ids::Ordered;
         Ok(match step.id().or_else(saved_id) {
             Some(id) if is_loose || may_be_ahead && id > plain.next_id(table)? => step.call.with_id(id),
             _ => step.call.clone(),
@@ -67,7 +67,7 @@ pub fn check(record: &Record, attempts: &[Attempt]) -> Vec<String> {
         }
     }
     let in_doubt = attempts.iter().copied().filter(|attempt| attempt.outcome() == Outcome::Unknown).collect();
-    let leeway = Leeway { ids: record.ids, may_be_ahead: false, change: None };
+    let leeway = Leeway { record, may_be_ahead: false, change: None };
     let mut replay = Replay { plain: None, leeway, in_doubt, violations: Vec::new() };
     for version in first..=last {
         let place = places.remove(&version).unwrap_or_default();

@@ -40,7 +40,7 @@ pub struct Site {
 impl Site {
     pub fn create(&self) -> Result<()> {
         fs::create_dir_all(&self.folder)?;
-        fs::write(Record::ids_path(&self.folder, self.database.ids), "")?;
+        fs::write(Record::ids_path(&self.folder, self.database.ids), self.database.exact_tables.join("\n"))?;
         let db = Connection::open(&self.uri)?;
         db.pragma_update(None, "page_size", self.database.page_size)?;
         db.pragma_update(None, "encoding", self.database.encoding)?;

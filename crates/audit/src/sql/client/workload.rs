@@ -34,6 +34,8 @@ pub struct Database {
     pub encoding: &'static str,
     /// What its `ids` are set to. Its topics must take no loose id that the client isn't told of.
     pub ids: pagefold_protocol::Ids,
+    /// The tables that keep exact ids all the same.
+    pub exact_tables: &'static [&'static str],
     /// A topic is drawn as often as it is listed.
     topics: &'static [Topic],
     /// How many transactions in a thousand change the schema, the statistics or a module's layout.
@@ -47,13 +49,14 @@ const USUAL: Database = Database {
     page_size: 512,
     encoding: "UTF-8",
     ids: Exact,
+    exact_tables: &[],
     topics: &[],
     upkeep: 0,
     features: &[],
 };
 
 /// The databases of the SQL clients. All have the same schema.
-pub const DATABASES: [Database; 9] = [
+pub const DATABASES: [Database; 10] = [
     Database { name: "keyed", page_size: 4096, topics: &[Keyed], ..USUAL },
     Database { name: "shop", encoding: "UTF-16le", topics: &[Keyed, Orders, Orders], upkeep: 30, ..USUAL },
     Database { name: "search", page_size: 1024, topics: &[Text, Text, Text, Keyed], upkeep: 20, ..USUAL },
@@ -80,6 +83,15 @@ pub const DATABASES: [Database; 9] = [
         topics: &[Keyed, Keyed, Orders],
         upkeep: 40,
         features: &[Feature::Migrations, Feature::OnlineIndexes],
+        ..USUAL
+    },
+    Database {
+        name: "mixed",
+        page_size: 1024,
+        ids: Loose,
+        exact_tables: &["orders", "jobs"],
+        topics: &[Ids, Orders, Orders],
+        upkeep: 5,
         ..USUAL
     },
 ];
