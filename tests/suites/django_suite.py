@@ -60,7 +60,7 @@ def run(*applications):
     )
 
     def compare(application):
-        ran, skipped, failed = run_application(python, tests, application, "pagefold.django")
+        ran, skipped, failed = run_application(python, tests, application, "pagefold.django.sqlite3")
         on_a_file = failed and run_application(python, tests, application, "django.db.backends.sqlite3")[2]
         return ran, skipped, sorted(failed & on_a_file), sorted(failed - on_a_file)
 

@@ -1,4 +1,4 @@
-"""Django's SQLite backend on Pagefold: `{"ENGINE": "pagefold.django", "NAME": "shop"}`.
+"""Django's SQLite backend on Pagefold: `{"ENGINE": "pagefold.django.sqlite3", "NAME": "shop"}`.
 
 `transaction` and `concurrent` run a function as one transaction. They work with Django's own backends too.
 """

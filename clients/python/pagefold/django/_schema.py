@@ -9,6 +9,8 @@ dropped or altered that way shows in the schema, and brings back the check.
 
 import os
 import re
+import sqlite3
+import traceback
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
@@ -18,11 +20,22 @@ from django.db.backends.sqlite3 import schema
 
 from pagefold import _locking
 
-_INDEX = re.compile(r"\s*CREATE (UNIQUE )?INDEX ", re.IGNORECASE)
+_INDEX = re.compile(r'\s*CREATE (UNIQUE )?INDEX (?:IF NOT EXISTS )?("[^"]+"|\S+)', re.IGNORECASE)
 _OF_COLUMNS = re.compile(r' ON "[^"]+" \(("[^"]+"( ASC| DESC)?(, )?)+\)$')
 _ADDITION = re.compile(r'(?is)CREATE TABLE "[^"]+" \(|ALTER TABLE "[^"]+" ADD COLUMN (?!.*(DEFAULT|CHECK))')
 _ALTERED = re.compile(r'ALTER TABLE "([^"]+)"')
 _RECORD = 'INSERT INTO "django_migrations"'
+
+
+def _is_from_program() -> bool:
+    """Whether any code but Django's and ours stands between a migration and this call."""
+    for frame, _ in traceback.walk_stack(None):
+        module = frame.f_globals.get("__name__", "")
+        if module == "django.db.migrations.migration":
+            return False
+        if not module.startswith(("django.", "pagefold.")):
+            break
+    return True
 
 
 class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
@@ -46,10 +59,21 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
 
     def execute(self, sql: Any, params: Any = ()) -> None:
         # With any `params`, Django would first take the escapes out of the text.
-        if self._held is not None and _INDEX.match(str(sql)) and (params is None or "%" not in str(sql)):
+        if self._held is not None and _INDEX.match(str(sql)) and (params is None or "%" not in str(sql)) and self._may_hold(str(sql)):
             self._held.append(str(sql))
         else:
             super().execute(sql, params)
+
+    def _may_hold(self, index: str) -> bool:
+        """Not one that may fail where the program could catch that."""
+        (is_unique, name), *held = (_INDEX.findall(it.lower())[0] for it in (index, *(self._held or ())))
+        if any(other.strip('"') == name.strip('"') for _, other in held) or is_unique and _is_from_program():
+            return False
+        try:
+            self.connection.connection.execute(f"EXPLAIN {index}").close()
+        except sqlite3.Error:
+            return False
+        return True
 
     def __exit__(self, exc_type: Any, exc_value: Any, traceback: Any) -> None:
         self._watch.close()

@@ -5,9 +5,10 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any
 
+from django.apps import apps
 from django.core.exceptions import ObjectDoesNotExist
 from django.db.models import Model
-from django.db.models.signals import post_init, post_save
+from django.db.models.signals import class_prepared, post_init, post_save
 from django.dispatch import receiver
 
 from ._objects import BORN_IN
@@ -20,18 +21,28 @@ def _copy(values: dict[str, Any]) -> dict[str, Any]:
     return {name: copy.deepcopy(it) if type(it) in (dict, list) else it for name, it in values.items() if name != "_state"}
 
 
-@receiver(post_init)
-def _note_loaded(sender: type, instance: Model, **_: object) -> None:
-    if hasattr(sender, "USERNAME_FIELD"):
-        vars(instance._state)[_LOADED] = _copy(vars(instance))
+def _note_loaded(instance: Model, **_: object) -> None:
+    vars(instance._state)[_LOADED] = _copy(vars(instance))
 
 
-@receiver(post_save)
 def _note_saved(instance: Model, update_fields: Collection[str] | None = None, **_: object) -> None:
     if loaded := getattr(getattr(instance, "_state", None), _LOADED, None):
         fields = instance._meta.concrete_fields
         unsaved = [it.attname for it in fields if update_fields and {it.name, it.attname}.isdisjoint(update_fields)]
         vars(instance._state)[_LOADED] = {name: loaded[name] for name in unsaved if name in loaded}
+
+
+@receiver(class_prepared)
+def _listen_if_user(sender: type[Model], **_: object) -> None:
+    """A listener for all models would make each take half as long again to load."""
+    if hasattr(sender, "USERNAME_FIELD"):
+        post_init.connect(_note_loaded, sender)
+        post_save.connect(_note_saved, sender)
+
+
+for _models in list(apps.all_models.values()):
+    for _model in list(_models.values()):
+        _listen_if_user(_model)
 
 
 def _unwrapped(instance: Any) -> Model | None:

@@ -1,0 +1,3 @@
+from pagefold.django.base import DatabaseWrapper
+
+__all__ = ["DatabaseWrapper"]
