@@ -5,7 +5,7 @@ from django.db import connection, models
 
 from pagefold.django import concurrent
 
-settings.configure(DATABASES={"default": {"ENGINE": "pagefold.django", "NAME": "shop"}})
+settings.configure(DATABASES={"default": {"ENGINE": "pagefold.django.sqlite3", "NAME": "shop"}})
 django.setup()
 
 

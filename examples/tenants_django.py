@@ -13,7 +13,7 @@ from pagefold.django.base import DatabaseWrapper
 
 settings.configure(
     # Outside a request there is no tenant, and any query is an error.
-    DATABASES={"default": {"ENGINE": "pagefold.django", "NAME": ""}},
+    DATABASES={"default": {"ENGINE": "pagefold.django.sqlite3", "NAME": ""}},
     MIDDLEWARE=[f"{__name__}.choose_tenant"],
     # A client can't invent a tenant, since Django refuses any other host.
     ALLOWED_HOSTS=["ann.example.com", "bob.example.com"],
