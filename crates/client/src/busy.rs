@@ -24,6 +24,11 @@ pub trait BusyHandler {
     fn bounds_outages(&self) -> bool {
         false
     }
+
+    /// Whether to ask it as soon as an answer is late, since whoever is waited for may be unable to run until then.
+    fn lets_others_run(&self) -> bool {
+        false
+    }
 }
 
 impl<F: FnMut() -> Option<Duration>> BusyHandler for F {
@@ -68,6 +73,10 @@ impl<F: Fn(Option<Instant>)> BusyHandler for WatchedHandler<'_, F> {
 
     fn bounds_outages(&self) -> bool {
         self.handler.bounds_outages()
+    }
+
+    fn lets_others_run(&self) -> bool {
+        self.handler.lets_others_run()
     }
 }
 
@@ -163,6 +172,10 @@ impl<'a> BusyWait<'a> {
 impl BusyHandler for BusyWait<'_> {
     fn more(&mut self) -> Option<Duration> {
         Some(std::mem::take(&mut self.unused)).filter(|it| !it.is_zero()).or_else(|| self.ask())
+    }
+
+    fn lets_others_run(&self) -> bool {
+        self.handler.lets_others_run()
     }
 }
 

@@ -408,7 +408,9 @@ impl ClientSession {
             call.link.watch(STAY_AWAKE);
         }
         // When to ask the busy handler for more time, unless that has run out.
-        let mut allowed = is_writer.then_some(sent + GRACE);
+        let is_eager = is_writer && wait.lets_others_run();
+        let grace = if is_eager { self.quickest_answer.min(GRACE / 2) * 2 } else { GRACE };
+        let mut allowed = is_writer.then_some(sent + grace);
         let (mut next_give_up, mut give_up_every, mut may_fail_over) = (sent, GIVE_UP_EVERY, false);
         loop {
             // An owner that is still reading or storing pages for the request ignores this, so it is said again.
@@ -424,12 +426,14 @@ impl ClientSession {
             if is_overdue {
                 call.link.read_pending();
             }
-            if let Some(outcome) =
-                self.remote.wait(&mut call, if is_overdue { Duration::ZERO } else { GRACE })
-            {
+            let slice = match allowed.filter(|_| is_overdue || is_eager && !may_fail_over) {
+                Some(until) => until.saturating_duration_since(Instant::now()).min(GRACE),
+                None => GRACE,
+            };
+            if let Some(outcome) = self.remote.wait(&mut call, slice) {
                 if is_writer {
                     self.quickest_answer = self.quickest_answer.min(sent.elapsed());
-                    self.stats.waits += u64::from(allowed != Some(sent + GRACE));
+                    self.stats.waits += u64::from(allowed != Some(sent + grace) && sent.elapsed() >= GRACE);
                 }
                 return outcome;
             }
@@ -464,7 +468,8 @@ impl ClientSession {
                     return Outcome::Lost(call.overdue());
                 }
             } else if until <= asked {
-                allowed = wait.more().map(|more| until + asked.elapsed() + more);
+                let at_least = Some(sent + GRACE).filter(|it| asked < *it);
+                allowed = wait.more().map(|more| until + asked.elapsed() + more).or(at_least);
             }
             deadline.skip();
         }

@@ -4,8 +4,12 @@
 //! would miss the turn when it comes, so while we call the handler our `xSleep` only notes how long
 //! it was asked for, and the client spends that time listening instead. A handler that sleeps in some other
 //! way is called again and again, as on a local file, and the client listens between the calls.
+//!
+//! In a runtime such as Ruby's, such a handler is the only place where the process's other threads can run, and the one that is
+//! waited for may be among them. So it is called as soon as an answer is late, if the process has other connections.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use pagefold_client::BusyHandler;
@@ -21,6 +25,12 @@ const SLICE: Duration = Duration::from_millis(20);
 
 /// Keeps a handler that neither sleeps nor asks to from being called in a spin.
 const SHORTEST: Duration = Duration::from_millis(1);
+
+/// A handler that sleeps for longer than this at a time would delay more answers than it would hasten.
+const BRIEF: Duration = Duration::from_millis(12);
+
+/// How many files the process has open.
+static WAITERS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     /// The sleep that has been skipped so far, while this thread is in a call to a busy handler.
@@ -41,6 +51,24 @@ pub struct Waiter {
     has_handler: bool,
     /// Earlier waiting that has yet to be taken out of what the handler allows.
     spent: Duration,
+    /// The shortest call of the handler, unless that leaves its sleeping to SQLite.
+    own_pause: Option<Duration>,
+    _counted: Counted,
+}
+
+struct Counted;
+
+impl Default for Counted {
+    fn default() -> Self {
+        WAITERS.fetch_add(1, Relaxed);
+        Self
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        WAITERS.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Waiter {
@@ -74,6 +102,10 @@ impl Waiter {
         let go_on = self.handler.call();
         let skipped = SKIPPED.replace(outer).unwrap_or_default();
         self.has_handler |= go_on;
+        if go_on {
+            let pause = called.elapsed().min(self.own_pause.unwrap_or(Duration::MAX));
+            self.own_pause = skipped.is_zero().then_some(pause);
+        }
         let more = match go_on {
             true => skipped.max(SHORTEST.saturating_sub(called.elapsed())),
             false if !self.has_handler && self.allowed < WITHOUT_HANDLER => SLICE,
@@ -99,5 +131,9 @@ impl BusyHandler for Waiter {
 
     fn bounds_outages(&self) -> bool {
         true
+    }
+
+    fn lets_others_run(&self) -> bool {
+        self.own_pause.is_some_and(|pause| pause < BRIEF) && WAITERS.load(Relaxed) > 1
     }
 }
