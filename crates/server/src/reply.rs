@@ -152,7 +152,7 @@ impl Reply {
     }
 
     pub fn send(mut self, result: Result<impl Into<Answer>, Refusal>) {
-        let response = match result.map(Into::into) {
+        let response = match result.map(|answer| answer.into().for_version(self.version)) {
             Ok(answer) if answer.since() > self.version => {
                 // It would break the connection that all of the client's threads share.
                 tracing::error!(version = %self.version, "an answer was too new for its client");

@@ -7,7 +7,7 @@ use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{Acquire, ValidationMode};
 use pagefold_protocol::transaction::{AdvisoryLock, Lookup, Want};
-use pagefold_protocol::{DatabaseSettings, Refusal, Validation};
+use pagefold_protocol::Refusal;
 use pagefold_sequencer::{Acquisition, Past, Position, Request, WriterId};
 
 use super::delivery::deliver_all;
@@ -85,13 +85,7 @@ impl Owner {
 
     /// What writers are told about rows, unless they are to be validated by pages.
     pub(super) fn validation_mode(&self) -> Option<ValidationMode> {
-        let DatabaseSettings { validation, ids } = self.settings();
-        let is_by_columns = validation == Validation::Columns;
-        (validation != Validation::Pages).then_some(ValidationMode {
-            ids,
-            is_forced: self.forces_rows,
-            is_by_columns,
-        })
+        self.settings.validation_mode(self.forces_rows)
     }
 
     /// Hands a request to the sequencer, unless its client has seen a version that this owner has not.
