@@ -38,7 +38,7 @@ pub struct ValidationMode {
 /// The roots of the first few tables that keep exact ids. It is only advice: whoever asks for loose ids in such a table is
 /// given exact ones, and waits longer for them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ExactRoots([u32; 32]);
+pub struct ExactRoots([u32; 16]);
 
 impl ExactRoots {
     /// Those that it has.

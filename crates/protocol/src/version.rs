@@ -50,6 +50,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 region::Request::Attest(_) | region::Request::Attested,
             )) => ProtocolVersion::V7,
             Self::CompareVia(..) => ProtocolVersion::V7,
+            Self::Manage(_, Manage::SetExactTables(_) | Manage::ExactTables) => ProtocolVersion::V7,
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
             Self::Counted(_, change) => change.uncounted::<T>().since(),
             _ => ProtocolVersion::OLDEST,
@@ -102,8 +103,26 @@ impl Answer {
             Self::ComparedBy(..) | Self::Relays(..) => ProtocolVersion::V7,
             Self::Admin(crate::admin::Answer::Unfinished(..)) => ProtocolVersion::V7,
             Self::Admin(crate::admin::Answer::Region(region::Answer::Attested(_))) => ProtocolVersion::V7,
+            Self::Admin(crate::admin::Answer::ExactTables(_)) => ProtocolVersion::V7,
+            Self::Transaction(
+                transaction::Answer::BegunWriting { validation_mode: Some(mode), .. }
+                | transaction::Answer::Locked { validation_mode: Some(mode), .. },
+            ) if !mode.exact.is_empty() => ProtocolVersion::V7,
             _ => ProtocolVersion::OLDEST,
         }
+    }
+
+    /// This answer without the advice that a client of `version` could not read.
+    pub fn for_version(mut self, version: ProtocolVersion) -> Self {
+        if version < ProtocolVersion::V7
+            && let Self::Transaction(
+                transaction::Answer::BegunWriting { validation_mode: Some(mode), .. }
+                | transaction::Answer::Locked { validation_mode: Some(mode), .. },
+            ) = &mut self
+        {
+            mode.exact = Default::default();
+        }
+        self
     }
 }
 

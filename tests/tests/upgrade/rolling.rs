@@ -323,7 +323,8 @@ fn ids_are_not_set_for_each_table_while_an_old_server_could_own_them(previous: R
     new.command(&["set", "shop", "ids", "loose"]);
     for owner in [&old, &new] {
         new.command(&["move", "shop", &format!("127.0.0.1:{}", owner.port())]);
-        let set = new.client(binary()).args(["set", "shop", "ids", "loose", "--exact", "orders"]).output().unwrap();
+        let set =
+            new.client(binary()).args(["set", "shop", "ids", "loose", "--exact", "orders"]).output().unwrap();
         assert!(!set.status.success() && String::from_utf8_lossy(&set.stderr).contains("upgrade"), "{set:?}");
         assert!(!new.command(&["info", "shop"]).contains("orders"));
     }

@@ -7,7 +7,8 @@ use rusqlite::Connection;
 
 use crate::row_hazards::two_writers;
 
-const KEYS: [&str; 4] = ["id INTEGER PRIMARY KEY,", "id INTEGER PRIMARY KEY AUTOINCREMENT,", "k TEXT PRIMARY KEY,", ""];
+const KEYS: [&str; 4] =
+    ["id INTEGER PRIMARY KEY,", "id INTEGER PRIMARY KEY AUTOINCREMENT,", "k TEXT PRIMARY KEY,", ""];
 const CHOOSE: [&str; 6] = ["set", "db", "ids", "loose", "--exact", "ORDERS"];
 
 fn table(name: &str, key: &str) -> String {
@@ -56,7 +57,10 @@ fn exact_ids_outlast_a_change_of_the_schema_and_a_crash_right_after_it() {
     let changes = [
         ("ALTER TABLE orders RENAME TO sales".to_owned(), &["sales"][..]),
         (format!("BEGIN; {remake}; COMMIT"), &["orders"]),
-        (format!("BEGIN; ALTER TABLE orders RENAME TO old; {} COMMIT", table("orders", KEYS[0])), &["old", "orders"]),
+        (
+            format!("BEGIN; ALTER TABLE orders RENAME TO old; {} COMMIT", table("orders", KEYS[0])),
+            &["old", "orders"],
+        ),
         ("VACUUM".to_owned(), &["orders"]),
     ];
     for (change, exact) in &changes {
@@ -86,7 +90,11 @@ fn a_loose_id_does_not_commit_once_its_table_is_listed() {
 #[test]
 fn a_slip_is_refused_and_changes_nothing() {
     let (_pagefold, db) = shop(KEYS[0]);
-    let slips = [("loose --exact ordrs", "no table ordrs"), ("ordered --exact orders", "only with"), ("loose --exact ", "names")];
+    let slips = [
+        ("loose --exact ordrs", "no table ordrs"),
+        ("ordered --exact orders", "only with"),
+        ("loose --exact ", "names"),
+    ];
     for (words, complaint) in slips {
         let error = db.execute_batch(&format!("PRAGMA pagefold_ids = '{words}'")).unwrap_err();
         assert!(error.to_string().contains(complaint), "{error}");
@@ -105,7 +113,9 @@ fn many_writers_leave_no_gap_in_a_table_that_is_renamed_among_them() {
         for round in 0..60 {
             let items = "INSERT INTO items(n) VALUES (1);".repeat(round % 4);
             let end = if round % 10 == 0 { "ROLLBACK" } else { "COMMIT" };
-            retry(&db, || db.execute_batch(&format!("BEGIN IMMEDIATE; INSERT INTO sales VALUES (1); {items} {end}")));
+            retry(&db, || {
+                db.execute_batch(&format!("BEGIN IMMEDIATE; INSERT INTO sales VALUES (1); {items} {end}"))
+            });
             if renames && round == 30 {
                 retry(&db, || db.execute_batch("ALTER TABLE orders RENAME TO purchases"));
             }
@@ -117,6 +127,8 @@ fn many_writers_leave_no_gap_in_a_table_that_is_renamed_among_them() {
             scope.spawn(move || write(db, writer == 0));
         }
     });
-    let gaps = |table| db.query_row(&format!("SELECT max(id) - count(*) FROM {table}"), [], |row| row.get::<_, i64>(0));
+    let gaps = |table| {
+        db.query_row(&format!("SELECT max(id) - count(*) FROM {table}"), [], |row| row.get::<_, i64>(0))
+    };
     assert!(gaps("purchases") == Ok(0) && gaps("items").unwrap() > 0);
 }

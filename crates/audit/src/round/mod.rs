@@ -306,7 +306,8 @@ pub(crate) fn prepare(
                     let sql::client::Database { ids, exact_tables, .. } = sql::client::DATABASES[position];
                     let (setting, value) = Setting::Ids(ids).words();
                     let exact = exact_tables.iter().flat_map(|table| ["--exact", table]);
-                    cluster.command(&Vec::from_iter(["set", &name, setting, value].into_iter().chain(exact)))?;
+                    cluster
+                        .command(&Vec::from_iter(["set", &name, setting, value].into_iter().chain(exact)))?;
                 }
             }
         }

@@ -38,7 +38,9 @@ pub fn run(Args { pattern, setting, value, exact, each }: Args) -> anyhow::Resul
     let (setting, admin) = (Setting::parse(&setting, &value)?, admin()?);
     if let Setting::Ids(ids) = setting {
         let choice = IdChoice::new(ids, &exact)?;
-        return each.run_on(&admin, &pattern, |name| Ok(admin.set_ids(name, &choice).map(|()| format!("has ids {choice}"))?));
+        return each.run_on(&admin, &pattern, |name| {
+            Ok(admin.set_ids(name, &choice).map(|()| format!("has ids {choice}"))?)
+        });
     }
     ensure!(exact.is_empty(), "--exact goes only with `ids loose`");
     each.run_on(&admin, &pattern, |name| Ok(admin.set(name, setting).map(|()| format!("has {setting}"))?))

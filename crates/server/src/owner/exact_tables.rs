@@ -87,7 +87,9 @@ impl List {
             namesake.into_iter().chain(heir).for_each(|(name, root)| list.put(name, Place::Root(*root)));
             match place {
                 _ if namesake.or(heir).is_some() => {}
-                Place::Root(_) if now.0.iter().any(|(other, _)| is_new(other)) => list.put(name, Place::Missing),
+                Place::Root(_) if now.0.iter().any(|(other, _)| is_new(other)) => {
+                    list.put(name, Place::Missing)
+                }
                 Place::Root(_) | Place::Absent => list.put(name, Place::Absent),
                 Place::Missing => list.put(name, Place::Missing),
             }
@@ -151,7 +153,8 @@ impl Owner {
 
     /// Whether it is too early to say that a writer may have these ids. If the schema has changed since its snapshot, it loses anyway.
     pub(super) fn must_follow_schema_for(&self, rows: &Rows, snapshot: Version) -> bool {
-        rows.max_rowids.iter().any(|it| matches!(it, MaxRowid::Loose(..))) && !self.has_followed_schema(snapshot)
+        rows.max_rowids.iter().any(|it| matches!(it, MaxRowid::Loose(..)))
+            && !self.has_followed_schema(snapshot)
     }
 
     fn has_followed_schema(&self, version: Version) -> bool {
@@ -205,7 +208,9 @@ impl Owner {
         let (mut walk, mut pages) = (schema::Walk::default(), HashMap::<PageNo, Page>::new());
         let mut wanted = walk.next_page();
         while let Some(number) = wanted {
-            let Some(stored) = versions.read(number, version).await.map_err(|it| self.failed(it))? else { break };
+            let Some(stored) = versions.read(number, version).await.map_err(|it| self.failed(it))? else {
+                break;
+            };
             walk.visit(number, &stored.page);
             pages.insert(number, stored.page);
             wanted = walk.next_page();

@@ -166,7 +166,10 @@ impl Owner {
             MaxRowid::Loose(counter, allocation) if !is_good(counter.table, allocation) => {
                 Some(counter.table)
             }
-            MaxRowid::AtMost(counter, _) if !matches!(validation_mode.ids, Ids::Ordered | Ids::Loose) || self.settings.keeps_exact(counter.table) => {
+            MaxRowid::AtMost(counter, _)
+                if !matches!(validation_mode.ids, Ids::Ordered | Ids::Loose)
+                    || self.settings.keeps_exact(counter.table) =>
+            {
                 Some(counter.table)
             }
             _ => None,

@@ -91,7 +91,10 @@ impl Owner {
         if let Err(refusal) = admit_commit(&self.history, limits) {
             return reply.refuse(refusal);
         }
-        if self.validation_mode().is_none() || self.must_follow_schema_for(&wanted.rows, wanted.snapshot) || self.first_lapsed(&wanted.rows).is_some() {
+        if self.validation_mode().is_none()
+            || self.must_follow_schema_for(&wanted.rows, wanted.snapshot)
+            || self.first_lapsed(&wanted.rows).is_some()
+        {
             return reply.answer(Answer::Lost(AbortReason::NoTurn));
         }
         let snapshot = wanted.snapshot;

@@ -41,7 +41,8 @@ impl SettingsCache {
 
     /// What writers are told about rows, unless they are to be validated by pages.
     pub fn validation_mode(&self, is_forced: bool) -> Option<ValidationMode> {
-        let Stored { settings: DatabaseSettings { validation, ids }, exact_tables, .. } = &**self.current.load();
+        let Stored { settings: DatabaseSettings { validation, ids }, exact_tables, .. } =
+            &**self.current.load();
         (*validation != Validation::Pages).then(|| ValidationMode {
             ids: if exact_tables.as_ref().is_some_and(|it| it.covers_all()) { Ids::Exact } else { *ids },
             is_forced,

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, PageSet, Version};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::{Acquire, ValidationMode};
 use pagefold_protocol::transaction::{AdvisoryLock, Lookup, Want};
-use pagefold_protocol::Refusal;
 use pagefold_sequencer::{Acquisition, Past, Position, Request, WriterId};
 
 use super::delivery::deliver_all;

@@ -62,7 +62,12 @@ fn update(rowid: i32) -> Program {
 
 fn begin_with_rows(owner: &Owner) -> Transaction {
     begin(Start {
-        validation_mode: Some(ValidationMode { ids: Ids::Exact, is_forced: false, is_by_columns: false, exact: Default::default() }),
+        validation_mode: Some(ValidationMode {
+            ids: Ids::Exact,
+            is_forced: false,
+            is_by_columns: false,
+            exact: Default::default(),
+        }),
         ..owner.writer()
     })
 }

@@ -34,7 +34,8 @@ fn ask(name: &Name) -> anyhow::Result<Option<IdChoice>> {
     }
     let second = "Which tables keep exact ids, such as those numbered for people or polled by id? [TABLE,TABLE or nothing]";
     while let Some(tables) = answer_to(second)? {
-        let choice = IdChoice::new(Ids::Loose, &Vec::from_iter(tables.split(',').filter(|it| !it.is_empty())))?;
+        let choice =
+            IdChoice::new(Ids::Loose, &Vec::from_iter(tables.split(',').filter(|it| !it.is_empty())))?;
         match admin()?.set_ids(name.as_str(), &choice) {
             Ok(()) => return Ok(Some(choice)),
             Err(error) => output::complain(error),
