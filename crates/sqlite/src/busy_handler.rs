@@ -28,6 +28,8 @@ const SHORTEST: Duration = Duration::from_millis(1);
 
 /// A handler that sleeps for longer than this at a time would delay more answers than it would hasten.
 const BRIEF: Duration = Duration::from_millis(12);
+/// It is not judged by its first calls, which last for as long as the threads that it lets run go on waiting.
+const TRIAL_CALLS: u32 = 16;
 
 /// How many files the process has open.
 static WAITERS: AtomicUsize = AtomicUsize::new(0);
@@ -53,6 +55,7 @@ pub struct Waiter {
     spent: Duration,
     /// The shortest call of the handler, unless that leaves its sleeping to SQLite.
     own_pause: Option<Duration>,
+    calls: u32,
     _counted: Counted,
 }
 
@@ -104,7 +107,7 @@ impl Waiter {
         self.has_handler |= go_on;
         if go_on {
             let pause = called.elapsed().min(self.own_pause.unwrap_or(Duration::MAX));
-            self.own_pause = skipped.is_zero().then_some(pause);
+            (self.own_pause, self.calls) = (skipped.is_zero().then_some(pause), self.calls.saturating_add(1));
         }
         let more = match go_on {
             true => skipped.max(SHORTEST.saturating_sub(called.elapsed())),
@@ -134,6 +137,6 @@ impl BusyHandler for Waiter {
     }
 
     fn lets_others_run(&self) -> bool {
-        self.own_pause.is_some_and(|pause| pause < BRIEF) && WAITERS.load(Relaxed) > 1
+        self.own_pause.is_some_and(|pause| pause < BRIEF || self.calls < TRIAL_CALLS) && WAITERS.load(Relaxed) > 1
     }
 }

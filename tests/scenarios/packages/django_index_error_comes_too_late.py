@@ -5,7 +5,7 @@ The backend holds indexes back until the migration's end, so as to build them be
 """
 
 from rig.applications import py, serve
-from rig.script import said, verdict
+from rig.script import verdict
 
 serve()
 PROGRAM = """
@@ -28,4 +28,4 @@ PROGRAM = """
                 print('caught')
 """
 done = py(PROGRAM)
-verdict(done.stdout.split() != ["caught"] * 4 or done.returncode != 0, said(done)[-500:])
+verdict(done.stdout.split() != ["caught"] * 4 or done.returncode != 0, done.stdout + done.stderr[-500:])
