@@ -32,6 +32,7 @@ def parse_options():
     ways = "a `repeatable` function, one under `transaction`'s lock, plain transactions and the `middleware`, or those and a `loop`"
     parser.add_argument("--through", choices=["repeatable", "transaction", "middleware", "loop"], default="repeatable", help=ways)
     parser.add_argument("--ids", choices=["exact", "ordered", "declared", "loose"], default="exact")
+    parser.add_argument("--exact", choices=["orders"], help="with `--ids loose`, the table that keeps exact ids")
     parser.add_argument("--processes", type=int, default=200)
     parser.add_argument("--products", type=int, default=50_000, help="how many there are to choose from, uniformly")
     parser.add_argument("--warmup", type=float, default=3, help="seconds of traffic before counting starts")
@@ -112,7 +113,8 @@ def measure(options, folder):
         with closing(connect(name)) as db:
             load(db, options.products)
         if options.ids != "exact" and not is_file:
-            subprocess.run([programs / "pagefold", "set", name, "ids", options.ids], check=True, stdout=subprocess.DEVNULL)
+            words = [options.ids, "--exact", options.exact] if options.exact else [options.ids]
+            subprocess.run([programs / "pagefold", "set", name, "ids", *words], check=True, stdout=subprocess.DEVNULL)
 
         tallies, server_cpu = run_writers(shop, options, server_pids)
 
@@ -120,12 +122,13 @@ def measure(options, folder):
         in_doubt = {reference: error for tally in tallies for reference, error in tally.in_doubt.items()}
         complaints = [complaint for tally in tallies for complaint in tally.complaints]
         with closing(connect(name)) as db:
-            complaints += checks.complaints(db, commits, in_doubt, options.ids)
+            complaints += checks.complaints(db, commits, in_doubt, options.ids, options.exact)
     return {
         "scenario": f"orders-{options.orm}",
         "engine": "file" if is_file else "pagefold",
         "through": options.through,
         "ids": options.ids,
+        "exact": options.exact,
         "processes": options.processes,
         **figures(tallies, server_cpu, options.seconds),
         "errors": len(in_doubt),

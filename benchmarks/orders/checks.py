@@ -19,9 +19,9 @@ EXACT_RULES = {
 }
 
 
-def complaints(db, commits, in_doubt, ids):
+def complaints(db, commits, in_doubt, ids, exact_table):
     db.execute("BEGIN")
-    rules = RULES | EXACT_RULES if ids == "exact" else RULES
+    rules = RULES | {complaint: query for complaint, query in EXACT_RULES.items() if ids == "exact" or exact_table in complaint.split()}
     counts = {complaint: db.execute(query).fetchone()[0] for complaint, query in rules.items()}
 
     saved = [order for order in saved_orders(db) if order.reference not in in_doubt]
@@ -29,8 +29,8 @@ def complaints(db, commits, in_doubt, ids):
     counts["an order is not as its writer saw it"] = sum(receipts.get(it.reference) != it for it in saved)
     counts["an acknowledged order is missing"] = len(receipts.keys() - {it.reference for it in saved})
     counts["an order's total is wrong"] = sum(it.cents != total_of(it) for it in saved)
-    if ids != "loose":
-        counts["an id was committed before a lower one"] = out_of_order(commits)
+    if ids != "loose" or exact_table:
+        counts["an id was committed before a lower one"] = out_of_order(commits, of_items=ids != "loose")
     return [f"{complaint} ({count})" for complaint, count in counts.items() if count]
 
 
@@ -45,10 +45,10 @@ def total_of(order):
     return sum(price_of(product) * quantity for _, product, quantity in order.items)
 
 
-def out_of_order(commits):
+def out_of_order(commits, of_items):
     """A commit that was acknowledged before another was asked for came first, and so must have the lower ids."""
     count, last_asked, last_item = 0, 0.0, 0
     for receipt, asked, acknowledged in sorted(commits):
-        count += acknowledged < last_asked or receipt.items[0][0] < last_item
+        count += acknowledged < last_asked or of_items and receipt.items[0][0] < last_item
         last_asked, last_item = max(last_asked, asked), receipt.items[-1][0]
     return count

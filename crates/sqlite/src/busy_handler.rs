@@ -137,6 +137,7 @@ impl BusyHandler for Waiter {
     }
 
     fn lets_others_run(&self) -> bool {
-        self.own_pause.is_some_and(|pause| pause < BRIEF || self.calls < TRIAL_CALLS) && WAITERS.load(Relaxed) > 1
+        self.own_pause.is_some_and(|pause| pause < BRIEF || self.calls < TRIAL_CALLS)
+            && WAITERS.load(Relaxed) > 1
     }
 }
