@@ -82,11 +82,11 @@ impl List {
         let mut list = Self(Vec::new());
         for (name, place) in &self.0 {
             let namesake = now.named(name);
-            let heir = now.0.iter().find(|(_, root)| *place == Place::Root(*root));
-            let heir = heir.filter(|(heir, _)| namesake.is_none() || is_new(heir));
-            namesake.into_iter().chain(heir).for_each(|(name, root)| list.put(name, Place::Root(*root)));
+            let renamed = now.0.iter().find(|(_, root)| *place == Place::Root(*root));
+            let renamed = renamed.filter(|(new, _)| namesake.is_none() || is_new(new));
+            namesake.into_iter().chain(renamed).for_each(|(name, root)| list.put(name, Place::Root(*root)));
             match place {
-                _ if namesake.or(heir).is_some() => {}
+                _ if namesake.or(renamed).is_some() => {}
                 Place::Root(_) if now.0.iter().any(|(other, _)| is_new(other)) => {
                     list.put(name, Place::Missing)
                 }
