@@ -33,6 +33,7 @@ PROGRAM = """
     choose(ids='exact'), migrate()
     print(post_init.has_listeners(User), post_init.has_listeners(Group))
 """
-expected = ["pagefold.W001", "exact", "pagefold.E001", "pagefold.E001", "quiet", "loose --exact auth_group,auth_user", "quiet", "exact"]
+expected = ["pagefold.W001", "exact", "pagefold.E001", "pagefold.E001", "quiet"]
+expected += ["loose --exact auth_group,auth_user", "quiet", "exact"]
 told = must(py(PROGRAM)).splitlines()
 verdict(told != [*expected, "True False"], f"the site was told: {told}")

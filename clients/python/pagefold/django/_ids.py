@@ -15,8 +15,8 @@ OPTIONS = ("ids", "exact_ids")
 
 _CHOICES = ("exact", "ordered", "declared", "loose")
 _HINT = (
-    'Would this application be right on PostgreSQL? Then add "ids": "loose" to its OPTIONS, and list any models that are numbered '
-    'for people in "exact_ids". If not, add "ids": "exact". Then run migrate.'
+    'Would this application be right on PostgreSQL? Then add "ids": "loose" to its OPTIONS, and list any models that are '
+    'numbered for people in "exact_ids". If not, add "ids": "exact". Then run migrate.'
 )
 
 
@@ -65,7 +65,7 @@ def _apply(using: str, **_: object) -> None:
     tables = _exact_tables(options)
     # One that has yet to be renamed would lose its exact ids.
     if tables and (missing := set(tables) - set(connection.introspection.table_names())):
-        warnings.warn(f"the ids of database '{using}' stay as they are, since it has no table {', '.join(sorted(missing))}", stacklevel=1)
+        warnings.warn(f"the ids of database '{using}' stay as they are, since it has no table {min(missing)}", stacklevel=1)
         return
     wanted = f"{options['ids']} --exact {','.join(tables)}" if tables else options["ids"]
     with connection.cursor() as cursor:

@@ -59,7 +59,8 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
 
     def execute(self, sql: Any, params: Any = ()) -> None:
         # With any `params`, Django would first take the escapes out of the text.
-        if self._held is not None and _INDEX.match(str(sql)) and (params is None or "%" not in str(sql)) and self._may_hold(str(sql)):
+        is_index = _INDEX.match(str(sql)) and (params is None or "%" not in str(sql))
+        if self._held is not None and is_index and self._may_hold(str(sql)):
             self._held.append(str(sql))
         else:
             super().execute(sql, params)
