@@ -41,9 +41,9 @@ impl OtherCells {
 }
 
 impl History {
-    /// The cell that new layers go to.
+    /// The cell that new layers go to. The sequencer asks for each commit, so this takes no lock.
     pub fn cell(&self) -> usize {
-        self.archive.cell_for(self.id, &self.manifest())
+        self.archive.pack_store().cell_of_group(self.group_for_layers())
     }
 
     /// Whether the cluster has no other cell.
@@ -52,7 +52,11 @@ impl History {
     }
 
     fn group_for_layers(&self) -> u16 {
-        self.manifest().extras.cells.current.unwrap_or(self.archive.options.locator.group_of(self.id))
+        self.versions
+            .published
+            .load()
+            .group_for_layers
+            .unwrap_or(self.archive.options.locator.group_of(self.id))
     }
 
     pub(crate) fn cell_of(&self, layer: &Layer) -> usize {

@@ -35,6 +35,8 @@ pub(crate) struct PublishedHead {
     pub unfolded: u64,
     /// The version before the memtable's first.
     pub memtable_start: Version,
+    /// The group whose cell has the new layers, unless that is the database's own.
+    pub group_for_layers: Option<u16>,
 }
 
 /// Where every version is.
@@ -84,6 +86,7 @@ impl State {
             resized: self.resized,
             unfolded: self.unfolded,
             memtable_start: self.memtable.start(),
+            group_for_layers: self.manifest.extras.cells.current,
         })
     }
 

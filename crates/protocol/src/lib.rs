@@ -17,6 +17,7 @@ pub mod log_objects;
 mod message;
 mod name;
 pub mod obstacle;
+pub mod passage;
 pub mod placement;
 pub mod protection;
 pub mod recovery;

@@ -7,6 +7,7 @@
 mod acquisition;
 mod commit;
 mod handover;
+mod passing;
 mod protection;
 mod scheduling;
 
@@ -27,8 +28,8 @@ use self::scheduling::tuning::exclusive::FEW_READS;
 use self::scheduling::{Class, Interference, Prospect, Scheduler};
 pub use self::scheduling::{DatabaseLock, Gauges};
 pub use pagefold_validator::{
-    Effects, LONGEST_GAP, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection,
-    Repairs, Rewrite, Validator, WriterId, check_ranges,
+    Effects, LONGEST_GAP, MOST_EDITED_BYTES, OrderedPages, Past, Precheck, Proposal, RESERVATION_TIMEOUT,
+    Rejection, Repairs, Rewrite, Validator, WriterId, check_ranges,
 };
 
 use pagefold_validator::PredicateSet;
@@ -592,7 +593,7 @@ impl<T, C> Sequencer<T, C> {
 
     /// Gives back memory, for a database that has been idle a while.
     pub fn shrink(&mut self) {
-        self.validator.trim(IDLE_MEMORY);
+        self.validator.shrink(IDLE_MEMORY);
     }
 
     /// Forgets the oldest quarter of what the last commits changed, but keeps as much as an idle database does.

@@ -1,6 +1,7 @@
 //! What a server counts only for its metrics. `monitor` shows them.
 
 use std::sync::LazyLock;
+use std::sync::atomic::AtomicU64;
 
 use pagefold_sequencer::Repairs;
 use prometheus_client::metrics::counter::Counter;
@@ -9,6 +10,9 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 /// How long each write to the commit store took, in seconds.
 pub static LOG_WRITES: LazyLock<Histogram> =
     LazyLock::new(|| Histogram::new(exponential_buckets(0.00025, 2.0, 16)));
+
+/// For how many seconds the owners' serial parts have been at work.
+pub static SERIAL_TIME: LazyLock<Counter<f64, AtomicU64>> = LazyLock::new(Counter::default);
 
 /// For how long one writer had a whole database, in seconds: alone by advice, and under the exclusive lock.
 pub static DATABASE_LOCKS: LazyLock<[Histogram; 2]> =

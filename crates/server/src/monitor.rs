@@ -26,7 +26,7 @@ use tokio::net::TcpListener;
 
 use crate::counters::{
     DATABASE_LOCKS, FAILED_TAKEOVERS, HELD_IN_QUEUE, LOG_WRITES, LONG_REQUESTS, OVERDUE_COMMIT_TRIES,
-    REFUSED, REPAIRS,
+    REFUSED, REPAIRS, SERIAL_TIME,
 };
 use crate::node::Node;
 use crate::overload::Work;
@@ -213,6 +213,7 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
         ConstGauge::new(node.groups.conditions().lag.worst().as_secs_f64()),
     );
     registry.register("log_write_seconds", "Durable writes to the commit store", LOG_WRITES.clone());
+    registry.register("serial_seconds", "Time spent ordering writers, one at a time", SERIAL_TIME.clone());
     let [alone, exclusive] = DATABASE_LOCKS.clone();
     registry.register(
         "alone_seconds",

@@ -33,6 +33,7 @@
 mod form;
 mod interior;
 mod loose_ids;
+mod ordered;
 mod outcome;
 mod precheck;
 mod predicate_set;
@@ -46,9 +47,9 @@ mod rows;
 mod sequences;
 mod space;
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use foldhash::HashMap;
 use pagefold_format::tree::{self, WorkBudget};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
 use pagefold_protocol::rows::{Counter, MOST_COUNTERS, MaxRowid, PredicateLock, Rows};
@@ -56,6 +57,8 @@ use pagefold_protocol::transaction::{AbortReason, Footprint, Position};
 
 use self::loose_ids::LooseIds;
 pub use self::loose_ids::OpenAllocations;
+pub use self::ordered::OrderedPages;
+use self::ordered::UnsavedPages;
 use self::outcome::RowEdits;
 pub use self::outcome::{Effects, MOST_EDITED_BYTES, Rejection, Repairs, Rewrite};
 pub use self::precheck::Precheck;
@@ -103,7 +106,7 @@ pub struct Validator {
     checksum: Checksum,
     recent: Recent,
     /// The newest content of pages that were written after `saved`.
-    unsaved: HashMap<PageNo, Page>,
+    unsaved: UnsavedPages,
     loose_ids: LooseIds,
     /// Who has been promised a commit.
     pub reservations: Reservations,
@@ -155,7 +158,18 @@ impl Validator {
     /// Notes that all versions up to this one are durable, and in the [`Past`].
     pub fn mark_saved(&mut self, version: Version) {
         self.saved = version;
-        self.unsaved.retain(|page, _| self.recent.changed_after(*page, version));
+        self.unsaved.forget_through(version, self.head());
+    }
+
+    /// The pages that are not yet durable, for prechecks.
+    pub fn ordered_pages(&self) -> Arc<OrderedPages> {
+        self.unsaved.copy().clone()
+    }
+
+    /// Gives back memory, and keeps about this many changed pages.
+    pub fn shrink(&mut self, pages: usize) {
+        self.trim(pages);
+        self.unsaved.shrink();
     }
 
     /// Forgets the oldest commits, down to about this many changed pages.
@@ -362,9 +376,15 @@ impl Validator {
         precheck: &mut Precheck,
         past: &impl Past,
     ) -> Result<RowEdits, Rejection> {
-        let since = precheck.version();
-        precheck
-            .keep_unchanged(|page| since < self.recent.horizon() || self.recent.changed_after(page, since));
+        let (since, trees) = (precheck.version(), precheck.trees().len());
+        if since != self.head() {
+            precheck.keep_unchanged(|page| {
+                since < self.recent.horizon() || self.recent.changed_after(page, since)
+            });
+        }
+        if precheck.trees().len() < trees {
+            self.unsaved.start_copying(self.head());
+        }
         let mut loose_ids = std::mem::take(&mut self.loose_ids);
         let (page_size, released_allocations) =
             (self.space.page_size(), self.space.released_allocations().map(PageNo));
@@ -427,6 +447,7 @@ impl Validator {
             self.reconcile(page, &mut proposal, &mut repairs, &mut allowance, past)
                 .ok_or_else(|| self.why_stale(page, snapshot, past))?;
         }
+        proposal.checksum_change.0 ^= Rewrite::checksum_change(&proposal.writes).0;
         if !proposal.rows.changes.is_empty() {
             repairs.is_from_rows = true;
             proposal.add(rows.edits, self.space.page_size());
@@ -477,6 +498,7 @@ impl Validator {
         self.loose_ids.check_invariants();
     }
 
+    /// The proposal's change to the checksum must cover its writes by now.
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {
         let Proposal { footprint, writes, staged, discarded, checksum_change, .. } = proposal;
         let version = self.head().next();
@@ -487,15 +509,7 @@ impl Validator {
         }
         self.space.update(&footprint.allocated, &footprint.freed, page_count);
         self.checksum.0 ^= checksum_change.0;
-        if !unseen.is_empty() {
-            self.unsaved.retain(|page, _| !unseen.contains(page.0));
-        }
-        for Rewrite { number, before, after, .. } in &writes {
-            for content in before.iter().chain([after]) {
-                self.checksum.toggle(*number, content);
-            }
-            self.unsaved.insert(*number, after.clone());
-        }
+        self.unsaved.push(version, &writes, &unseen, self.saved);
         self.recent.push(unseen, writes.iter().map(|write| write.number));
         let (shape, checksum) = (self.space.shape(), self.checksum);
         Effects { version, shape, checksum, writes, freed: footprint.freed, discarded, repairs }
@@ -504,7 +518,7 @@ impl Validator {
     /// A page as of the head, if it has content that is at hand.
     fn newest(&self, page: PageNo, past: &impl Past) -> Option<Page> {
         if self.recent.changed_after(page, self.saved) {
-            self.unsaved.get(&page).cloned()
+            self.unsaved.get(page)
         } else {
             past.page(page, self.saved)
         }

@@ -29,6 +29,15 @@ impl Rewrite {
             before.as_ref().map_or_else(|| Delta::image(&after), |before| Delta::between(before, &after));
         Self { number, before, after, delta }
     }
+
+    /// What some writes do to the database's checksum.
+    pub(super) fn checksum_change(writes: &[Self]) -> Checksum {
+        let mut change = Checksum::default();
+        for Self { number, before, after, .. } in writes {
+            before.iter().chain([after]).for_each(|content| change.toggle(*number, content));
+        }
+        change
+    }
 }
 
 /// A commit that has its place in the order.
@@ -105,16 +114,31 @@ pub struct RowEdits {
     pub writes: Vec<Rewrite>,
     /// Each with what it had held.
     pub freed: Vec<(PageNo, Page)>,
+    /// What both do to the database's checksum.
+    pub checksum_change: Checksum,
 }
 
 impl From<Edits> for RowEdits {
     fn from(Edits { written, freed }: Edits) -> Self {
         let writes = written.into_iter().map(|(number, (before, after))| Rewrite::new(number, before, after));
-        Self { writes: writes.collect(), freed: freed.into_iter().collect() }
+        Self::new(writes.collect(), freed.into_iter().collect())
     }
 }
 
 impl RowEdits {
+    pub fn new(writes: Vec<Rewrite>, freed: Vec<(PageNo, Page)>) -> Self {
+        let mut checksum_change = Rewrite::checksum_change(&writes);
+        freed.iter().for_each(|(number, before)| checksum_change.toggle(*number, before));
+        Self { writes, freed, checksum_change }
+    }
+
+    /// Adds those of another tree.
+    pub fn add(&mut self, other: &Self) {
+        self.writes.extend_from_slice(&other.writes);
+        self.freed.extend_from_slice(&other.freed);
+        self.checksum_change.0 ^= other.checksum_change.0;
+    }
+
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
         self.writes.iter().map(|write| write.number).chain(self.freed.iter().map(|(number, _)| *number))
     }

@@ -1,8 +1,9 @@
 //! Doing most of a commit's work on rows before it is ordered.
 //!
 //! Commits are ordered one at a time, and hashing ranges and editing leaves would be most of that time. So any thread
-//! may first do both on a durable version, noting the pages that each part reads. A part whose pages are unchanged in
-//! the newest version would come out the same there, and is not done again.
+//! may first do both on a recent version, noting the pages that each part reads. A part whose pages are unchanged in
+//! the newest version would come out the same there, and is not done again. The version is a durable one, or that of the
+//! [`OrderedPages`](super::OrderedPages).
 
 use pagefold_format::tree::{self, Draft, Pages, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSize, Version};
@@ -16,7 +17,7 @@ const MOST_PAGE_READS: usize = 1024;
 /// And so has one with changes in more trees than this.
 const MOST_TREES: usize = 32;
 
-/// What a commit's ranges and changes come to in one durable version.
+/// What a commit's ranges and changes come to in one version.
 #[derive(Clone, Debug, Default)]
 pub struct Precheck {
     version: Version,
@@ -45,7 +46,7 @@ struct Recorder<'a, P> {
 }
 
 impl Precheck {
-    /// Does what can be done with the pages of a durable version that are in memory.
+    /// Does what can be done with the pages of a version that are in memory. A page that has changed since may have any content.
     pub fn new(rows: &Rows, version: Version, page_size: PageSize, past: &impl Past) -> Self {
         let mut recorder = Recorder {
             past,

@@ -41,13 +41,11 @@ impl Proposal {
     }
 
     /// Takes the pages that its changes have made as its own writes.
-    pub(super) fn add(&mut self, RowEdits { writes, freed }: RowEdits, page_size: PageSize) {
+    pub(super) fn add(&mut self, RowEdits { writes, freed, checksum_change }: RowEdits, page_size: PageSize) {
         self.footprint.page_size = page_size;
         self.footprint.allocated.extend(writes.iter().filter(|it| it.before.is_none()).map(|it| it.number.0));
         self.writes.extend(writes);
-        for (number, before) in freed {
-            self.footprint.freed.insert(number.0);
-            self.checksum_change.toggle(number, &before);
-        }
+        self.footprint.freed.extend(freed.iter().map(|(number, _)| number.0));
+        self.checksum_change.0 ^= checksum_change.0;
     }
 }

@@ -1,7 +1,7 @@
 //! Rules 7 to 10: validating a transaction by the rows that it read, and making its changes in the newest tree.
 
 use pagefold_format::tree::{self, BTree, Draft, Pages, SequenceRow, WorkBudget};
-use pagefold_format::{Page, PageNo, PageSet, PageSize};
+use pagefold_format::{Page, PageNo, PageSize};
 use pagefold_protocol::rows::{Counter, MOST_ROWS, MaxRowid, RangeRead, Rows, Sequence};
 use pagefold_protocol::transaction::AbortReason;
 
@@ -37,14 +37,12 @@ pub fn check(
         }
     }
     let mut edits = RowEdits::from(draft.finish());
-    for tree in ready {
-        edits.writes.extend_from_slice(&tree.edits.writes);
-        edits.freed.extend_from_slice(&tree.edits.freed);
-    }
+    ready.iter().for_each(|tree| edits.add(&tree.edits));
     edits.writes.sort_unstable_by_key(|write| write.number);
     // Trees share a page if one has been dropped, and its root is now inside the other.
-    let distinct: PageSet = edits.pages().map(|page| page.0).collect();
-    if distinct.len() < edits.pages().count() as u64 {
+    let mut numbers = Vec::from_iter(edits.pages());
+    numbers.sort_unstable();
+    if numbers.windows(2).any(|pair| pair[0] == pair[1]) {
         return Err(AbortReason::TreeDropped.into());
     }
     Ok(edits)

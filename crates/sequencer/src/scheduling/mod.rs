@@ -17,6 +17,7 @@ mod intake;
 mod large_writers;
 mod lock_table;
 mod page_locks;
+mod passing;
 mod piggybacks;
 mod protection;
 mod random;

@@ -6,6 +6,7 @@ use pagefold_protocol::Handle;
 
 use super::Owner;
 use super::serial::{Holder, Input};
+use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
 use crate::caller::Caller;
 use crate::limits::Limits;
@@ -37,6 +38,12 @@ impl Owner {
             _ => {}
         }
         reply.timer.set_out(Path::Turn);
+        let note = |passage| self.serial.note_passage(caller, passage);
+        let unanswered = self.serial.entry.with(now(), |entry| match entry {
+            Some(entry) if self.is_serving() => self.served.pass((caller, turn, reply), entry, self, note),
+            _ => Some((turn, reply)),
+        });
+        let Some((turn, reply)) = unanswered else { return };
         match turn {
             Turn::Begin { seen, writer_hints, lookups } => {
                 let waiter = Waiter { lookups, ..Waiter::new(caller, reply, seen) };

@@ -3,14 +3,14 @@
 
 use std::sync::Arc;
 
-use pagefold_format::{Page, PageNo, PageSet, Shape};
+use pagefold_format::{Page, PageNo, PageSet, PageSize, Shape, Version};
 use pagefold_history::{Staged, Stored, offload};
 use pagefold_protocol::conditions::{Bases, Conditions};
 use pagefold_protocol::protection::{MOST_BYTES_BESIDE_DISCARDED, may_discard};
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, MaxRowid, RowidAllocation, Rows};
 use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAGES, Commit};
 use pagefold_protocol::{Ids, Refusal};
-use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
+use pagefold_sequencer::{Past, Precheck, Proposal, Request, Rewrite};
 
 use super::Owner;
 use super::activity::Form;
@@ -212,6 +212,16 @@ impl Owner {
         Ok(Some(context))
     }
 
+    /// Does what can be done for a commit's rows before its turn, on the last version that has been ordered if that is at hand.
+    fn precheck(&self, rows: &Rows) -> Precheck {
+        let head = self.history.head();
+        let size = head.shape.page_size;
+        match self.serial.ordered.version() {
+            Some(version) => Precheck::new(rows, version, size, &Newest(self, size)),
+            None => Precheck::new(rows, head.version, size, &InMemory(self)),
+        }
+    }
+
     fn propose(
         self: &Arc<Self>,
         caller: Caller,
@@ -232,15 +242,28 @@ impl Owner {
                     Ok(zeroed) => zeroed,
                     Err(refusal) => return reply.refuse(refusal),
                 };
-                let head = self.history.head();
-                proposal.precheck =
-                    Precheck::new(&proposal.rows, head.version, head.shape.page_size, &InMemory(self));
+                proposal.precheck = self.precheck(&proposal.rows);
                 proposal.precheck.sequence_pages = sequence_pages;
                 let waiter = Waiter { room, ..Waiter::new(caller, reply, seen) };
                 self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form, zeroed }), waiter);
             }
             Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),
         }
+    }
+}
+
+/// The newest content of each page, durable or not, whatever version is asked for. It leaves out pages of another size.
+struct Newest<'a>(&'a Owner, PageSize);
+
+impl Past for Newest<'_> {
+    fn page(&self, number: PageNo, _: Version) -> Option<Page> {
+        let Self(owner, size) = self;
+        let durable = || InMemory(owner).page(number, owner.history.head().version);
+        owner.serial.ordered.page(number, durable).filter(|page| page.len() == size.bytes())
+    }
+
+    fn changed(&self, _: Version, _: Version) -> Option<PageSet> {
+        None
     }
 }
 

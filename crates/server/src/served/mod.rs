@@ -4,6 +4,7 @@
 //! nothing. What only an owner knows comes through its reader's [`Authority`](crate::reader::Authority).
 
 mod completion;
+mod passing;
 mod progress;
 mod reads;
 mod table;

@@ -8,7 +8,7 @@ use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::Request;
 
 use super::pending::PendingCommits;
-use super::{Phase, Question, State, Submission, Visit};
+use super::{Item, Phase, Question, State, Submission, Visit};
 use crate::caller::{Caller, PeerId};
 
 /// So many barred ids take too little memory to be worth a new epoch.
@@ -138,11 +138,10 @@ impl Visit<'_> {
     ///
     /// A caller has one request at a time. If it has sent more, all but the last are abandoned.
     fn after_request_of(&mut self, caller: Caller, notice: impl FnOnce(&mut State, Instant)) {
-        if let Some(submission) =
-            self.owner.serial.submissions.remove(|(_, waiter)| waiter.caller == caller).pop()
-        {
-            self.judge(submission);
-        }
+        let mut items = self.owner.serial.submissions.remove(|item| item.caller() == caller);
+        let last = items.pop();
+        items.retain(|item| matches!(item, Item::Passage(..)));
+        items.into_iter().chain(last).for_each(|item| self.take(item));
         notice(self.state, self.now);
         self.proceed();
     }
@@ -159,10 +158,10 @@ impl Visit<'_> {
 
     fn disconnect(&mut self, peer: PeerId) {
         // A client whose grant has ended still listens, and could not ask what became of an abandoned commit.
-        for queue in [&self.owner.serial.submissions, &self.owner.serial.deferred] {
-            for (_, waiter) in queue.remove(|(_, waiter)| waiter.caller.peer == peer) {
-                waiter.reply.refuse(Refusal::Later("the connection is being closed".into()));
-            }
+        let in_line = self.owner.serial.submissions.remove(|item| item.caller().peer == peer);
+        let deferred = self.owner.serial.deferred.remove(|(_, waiter)| waiter.caller.peer == peer);
+        for (_, waiter) in in_line.into_iter().filter_map(Item::into_request).chain(deferred) {
+            waiter.reply.refuse(Refusal::Later("the connection is being closed".into()));
         }
         self.state.sequencer.disconnect(peer.0, self.now);
         self.proceed();
@@ -190,8 +189,8 @@ impl Visit<'_> {
         (self.state.phase, self.state.unsaved) = (Phase::Stopped, PendingCommits::default());
         owner.served.reader.stop();
         self.turn_all_away();
-        let unjudged = owner.serial.submissions.remove(|_| true);
-        unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(Refusal::NotOwner));
+        let unjudged = owner.serial.submissions.remove(|_| true).into_iter().filter_map(Item::into_request);
+        unjudged.for_each(|(_, waiter)| waiter.reply.refuse(Refusal::NotOwner));
         owner.uploads.close();
         owner.history.close();
         owner.settled.notify_waiters();

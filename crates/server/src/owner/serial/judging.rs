@@ -7,7 +7,7 @@ use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{AbortReason, Answer, WriterHints};
 use pagefold_sequencer::Request;
 
-use super::{Phase, State, Submission, Visit, in_grace};
+use super::{Item, Phase, State, Submission, Visit, in_grace};
 use crate::owner::turns::{InMemory, moving, now};
 use crate::owner::waiter::{Cargo, Waiter};
 use crate::reader::snapshot_of;
@@ -15,6 +15,26 @@ use crate::stages::Stage;
 use crate::throttle::measure;
 
 impl Visit<'_> {
+    /// Takes what was next in line.
+    pub(super) fn take(&mut self, item: Item) {
+        match item {
+            Item::Request(submission) => self.judge(submission),
+            Item::Passage(caller, passage) => self.take_passage(caller, passage),
+        }
+    }
+
+    /// Takes the passages that no request is ahead of. Nobody leads for those.
+    pub(super) fn take_leading_passages(&mut self) {
+        let mut has_taken = false;
+        while let Some(item) = self.owner.serial.submissions.pop_if(|it| matches!(it, Item::Passage(..))) {
+            self.take(item);
+            has_taken = true;
+        }
+        if has_taken {
+            self.proceed();
+        }
+    }
+
     /// The time counts for the request's own tenant, whoever's thread this is.
     pub(super) fn judge(&mut self, (request, mut waiter): Submission) {
         waiter.reply.timer.enter(Stage::Order);

@@ -5,11 +5,13 @@
 //! What others must know without waiting for it is in its [`Status`]. journal/one-way-in.md has the reasons.
 
 mod decisions;
+mod entry;
 mod holders;
 mod input;
 mod judging;
 mod kept;
 mod lapses;
+mod load;
 mod lock;
 mod lock_recovery;
 mod pending;
@@ -25,17 +27,20 @@ use pagefold_format::{CommitId, DatabaseId, PageSet, Version};
 use pagefold_history::{History, LapseRecord};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::fallbacks::ValidationReport;
+use pagefold_protocol::passage::Passage;
 use pagefold_protocol::transaction::Snapshot;
-use pagefold_sequencer::{Handover, Request, Sequencer, Validator};
+use pagefold_sequencer::{Handover, OrderedPages, Request, Sequencer, Validator};
 use parking_lot::MutexGuard;
 
 pub use self::decisions::{Decided, Wakes};
+use self::entry::{EntryState, PublishedEntry};
 pub use self::holders::Holder;
 use self::holders::Holders;
 pub use self::input::Input;
 use self::kept::KeptMemory;
 use self::lapses::Lapses;
 pub use self::lapses::{UnstoredLapses, id_lock};
+use self::load::Load;
 use self::lock::StateLock;
 use self::lock_recovery::LockRecovery;
 pub use self::lock_recovery::{
@@ -49,19 +54,43 @@ use self::submissions::Submissions;
 use super::turns::now;
 use super::waiter::{Cargo, Waiter};
 use super::{Owner, TurnSettings};
+use crate::caller::Caller;
 use crate::reader::snapshot_of;
 use crate::throttle::Throttle;
 
 /// A writer's request, and whom to answer.
 pub type Submission = (Request<Cargo>, Waiter);
 
+/// What waits in line. A passage stands with the requests, since it must neither overtake one of its caller's nor be overtaken.
+#[expect(clippy::large_enum_variant, reason = "a box would be freed by another thread than made it")]
+enum Item {
+    Request(Submission),
+    Passage(Caller, Passage),
+}
+
+impl Item {
+    fn caller(&self) -> Caller {
+        match self {
+            Self::Request((_, waiter)) => waiter.caller,
+            Self::Passage(caller, _) => *caller,
+        }
+    }
+
+    fn into_request(self) -> Option<Submission> {
+        if let Self::Request(submission) = self { Some(submission) } else { None }
+    }
+}
+
 /// One database's serial part.
 pub struct Serial {
     state: StateLock,
     /// They are taken only under the lock of the state, so that none is between here and the sequencer.
-    submissions: Submissions<Submission>,
+    submissions: Submissions<Item>,
     /// Those that first wait for the older changes. They too are taken only under the lock of the state.
     deferred: Submissions<Submission>,
+    pub entry: PublishedEntry,
+    /// For prechecks alone.
+    pub ordered: Arc<OrderedPages>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,6 +110,8 @@ struct State {
     sequencer: Sequencer<Waiter, Cargo>,
     kept: KeptMemory,
     holders: Holders,
+    entry: EntryState,
+    load: Load,
     lock_recovery: LockRecovery,
     lapses: Lapses,
     /// Whether a task is letting the sequencer's leases run out.
@@ -112,6 +143,14 @@ pub struct Visit<'a> {
     decided: &'a mut Decided,
     /// When the visit began, or last finished judging a request.
     now: Instant,
+}
+
+impl Visit<'_> {
+    /// Ends a visit that began then.
+    fn finish(&mut self, began: Instant) {
+        self.publish_entry();
+        self.state.load.add(began, now());
+    }
 }
 
 /// An input whose sender waits for the result.
@@ -158,6 +197,8 @@ impl Serial {
             sequencer,
             kept: KeptMemory::default(),
             holders: Holders::default(),
+            entry: EntryState::default(),
+            load: Load::new(now(), turns.schedules_at_random),
             lock_recovery: LockRecovery::new(history.lock_generation(), head.version, now()),
             lapses: Lapses::new(
                 LapseRecord::new(database, history.epoch()),
@@ -172,6 +213,8 @@ impl Serial {
             validation: ValidationReport::default(),
         };
         Self {
+            entry: PublishedEntry::default(),
+            ordered: state.sequencer.validator().ordered_pages(),
             state: StateLock::new(state, history.clone()),
             submissions: Submissions::default(),
             deferred: Submissions::default(),
@@ -183,12 +226,21 @@ impl Serial {
         let state = &mut *self.state.lock();
         let now = now();
         let mut decided = Decided::new(now);
-        (question.answer(&mut Visit { state, owner, decided: &mut decided, now }), decided)
+        let mut visit = Visit { state, owner, decided: &mut decided, now };
+        visit.take_leading_passages();
+        let answer = question.answer(&mut visit);
+        visit.finish(now);
+        (answer, decided)
     }
 
     /// Puts a request in line. The caller must then try to [`lead`](Self::lead).
     pub fn submit(&self, submission: Submission) {
-        self.submissions.push(submission);
+        self.submissions.push(Item::Request(submission));
+    }
+
+    /// Puts a passage in line, for whoever visits next.
+    pub fn note_passage(&self, caller: Caller, passage: Passage) {
+        self.submissions.push(Item::Passage(caller, passage));
     }
 
     /// Keeps a request until [`Input::Resume`].
@@ -204,19 +256,22 @@ impl Serial {
     /// Judges the requests that are in line, for as long as [`Decided::may_judge`] says, and adds to what has been decided.
     pub fn judge(&self, owner: &Owner, leader: Leader, decided: &mut Decided) {
         let state = &mut *self.state.lock();
-        let mut visit = Visit { state, owner, decided, now: now() };
+        let began = now();
+        let mut visit = Visit { state, owner, decided, now: began };
         while visit.decided.may_judge()
-            && let Some(submission) = self.submissions.pop()
+            && let Some(item) = self.submissions.pop()
         {
-            visit.judge(submission);
+            visit.take(item);
         }
         drop(leader);
-        visit.note_wakes();
+        visit.proceed();
+        visit.finish(began);
+        _ = state.load.has_been_busy(began);
     }
 
     /// Whether the sender of any request in line fits a description.
     pub fn has_in_line(&self, fits: impl Fn(&Waiter) -> bool) -> bool {
-        self.submissions.has(|(_, waiter)| fits(waiter))
+        self.submissions.has(|item| matches!(item, Item::Request((_, waiter)) if fits(waiter)))
     }
 
     pub fn status(&self) -> &Status {

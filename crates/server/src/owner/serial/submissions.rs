@@ -38,6 +38,11 @@ impl<T> Submissions<T> {
         self.queue.lock().pop_front()
     }
 
+    /// The same, if that fits a description.
+    pub fn pop_if(&self, fits: impl Fn(&T) -> bool) -> Option<T> {
+        self.queue.lock().pop_front_if(|item| fits(item))
+    }
+
     /// Takes the items that fit a description, oldest first.
     pub fn remove(&self, fits: impl Fn(&T) -> bool) -> Vec<T> {
         let mut queue = self.queue.lock();
