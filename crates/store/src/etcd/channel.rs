@@ -5,8 +5,9 @@
 
 use std::fmt::Display;
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use prost::Message;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::UnixStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use url::Url;
@@ -63,6 +65,8 @@ pub struct Channel {
     /// Which of the host's addresses it tries first.
     place: usize,
     tls: Option<Tls>,
+    /// Where the member has a Unix socket, if it is on this machine.
+    socket: OnceLock<PathBuf>,
     connection: Mutex<Option<SendRequest<Bytes>>>,
     connections_made: AtomicU64,
 }
@@ -109,6 +113,7 @@ impl Channel {
             address: format!("{host}:{port}"),
             place: 0,
             tls,
+            socket: OnceLock::new(),
             connection: Mutex::default(),
             connections_made: 0.into(),
         })
@@ -120,6 +125,11 @@ impl Channel {
         let places = 0..if is_lone_name { USUAL_MEMBERS } else { 1 };
         let members = urls.split(',').flat_map(|url| places.clone().map(move |place| (url.trim(), place)));
         members.map(|(url, place)| Ok(Arc::new(Self { place, ..Self::new(url, credentials)? }))).collect()
+    }
+
+    /// Has it connect to the socket in `folder` that is named for its address, whenever there is one.
+    pub fn look_for_socket_in(&self, folder: &Path) {
+        self.socket.get_or_init(|| folder.join(&self.address));
     }
 
     /// The answer to a request for `/metrics`, which etcd serves on the same port, but only over HTTP/1.
@@ -203,11 +213,18 @@ impl Channel {
     }
 
     async fn open(&self, protocol: &str) -> io::Result<Box<dyn Socket>> {
-        let socket = names::connect_from(&self.address, self.place).await?;
-        socket.set_nodelay(true)?;
+        let socket: Box<dyn Socket> = if let Some(path) = self.socket.get()
+            && let Ok(socket) = UnixStream::connect(path).await
+        {
+            Box::new(socket)
+        } else {
+            let socket = names::connect_from(&self.address, self.place).await?;
+            socket.set_nodelay(true)?;
+            Box::new(socket)
+        };
         Ok(match &self.tls {
             Some(tls) => Box::new(tls.connector(protocol).connect(tls.name.clone(), socket).await?),
-            None => Box::new(socket),
+            None => socket,
         })
     }
 
