@@ -1,6 +1,7 @@
 mod cold;
 mod generated;
 mod jobs;
+mod light;
 mod place;
 mod postgres;
 mod relay;
@@ -43,6 +44,7 @@ pub struct Args {
 enum Tool {
     Cold(cold::Args),
     Generated(generated::Args),
+    Light(light::Args),
     /// Add up what several machines saved, and check at PAGEFOLD_URL any database that none has checked
     Merge {
         /// What --save wrote
@@ -109,6 +111,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(Tool::Relay(args)) => relay::run(args),
         Some(Tool::Cold(args)) => cold::run(args),
         Some(Tool::Generated(args)) => generated::run(args),
+        Some(Tool::Light(args)) => light::run(args),
         Some(Tool::Worker { extension, cold }) => {
             extension
                 .map_or_else(pagefold_sqlite::register, pagefold_sqlite::load)
