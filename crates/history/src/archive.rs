@@ -390,6 +390,7 @@ impl Archive {
             } else {
                 Duration::ZERO
             }),
+            jobs: Default::default(),
             checkpointer,
             origins,
             versions: versions.clone(),

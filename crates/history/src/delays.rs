@@ -21,17 +21,11 @@ pub async fn purge_and_explain<F: Future<Output = Result<(), Error>>>(
     history: &History,
     purge: impl Fn() -> F,
 ) -> Result<Vec<String>, Error> {
-    let notes = PutNotes::of(history);
-    let settle = || async {
-        match &notes {
-            Some(notes) => notes.settle().await,
-            None => Ok(None),
-        }
-    };
+    let notes = PutNotes::reading(history);
     let uncounted = uncounted_time(history).await?;
-    let earlier = settle().await?;
+    let earlier = notes.settle().await?;
     purge().await?;
-    let late = settle().await?;
+    let late = notes.settle().await?;
     // It may have landed behind the sweep.
     if earlier.is_some() && late.is_none() {
         purge().await?;

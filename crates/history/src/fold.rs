@@ -5,11 +5,13 @@ use std::time::Duration;
 use pagefold_format::{PageNo, PageSet, Version};
 
 use crate::images::{Images, Source, WithImages};
+use crate::jobs::Delegator;
 use crate::layer::{Kind, Layer, LayerWriter};
 use crate::memtable::Segment;
 use crate::offload::offload;
+use crate::proof::Anchor;
 use crate::revision::Revision;
-use crate::{Commit, Error, History};
+use crate::{Commit, Error, History, Versions};
 
 /// Reading the pages for fresh images may hold up a fold for this long.
 const TIME_FOR_IMAGES: Duration = Duration::from_secs(4);
@@ -51,18 +53,8 @@ impl History {
             };
             let (first, last) =
                 (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
-            let anchor = self.anchor_for_fold(last.version).await?;
-            let permit = self.archive.cell(self.cell()).folds.acquire().await;
-            let mut layer = if may_inline && segment.staged.is_none() && self.may_inline(segment.weight) {
-                Box::pin(self.write_with(&segment, Images::None))
-                    .await?
-                    .finish_or_inline(Kind::Changes, true)
-                    .await?
-                    .0
-            } else {
-                self.write_segment(&segment, &last).await?
-            };
-            drop(permit);
+            let is_inline = may_inline && segment.staged.is_none() && self.may_inline(segment.weight);
+            let (mut layer, anchor) = Box::pin(self.write_layer(&segment, &last, is_inline)).await?;
             layer.date(&first, &last);
             self.announce(&layer).await;
             self.publish(|manifest| {
@@ -75,29 +67,64 @@ impl History {
         }
     }
 
-    /// The layer gets fresh images if they can be had quickly, since commits depend on the fold.
-    async fn write_segment(&self, segment: &Segment, last: &Commit) -> Result<Layer, Error> {
+    /// A segment's layer, and the anchor at its end. The layer gets fresh images if they can be had quickly, since commits
+    /// depend on the fold.
+    async fn write_layer(
+        &self,
+        segment: &Segment,
+        last: &Commit,
+        is_inline: bool,
+    ) -> Result<(Layer, Option<Anchor>), Error> {
         if segment.weight > SMALL_SEGMENT {
             self.require_room(segment.weight)?;
         }
-        let open =
-            segment.pages.iter().filter(|(_, revisions)| !revisions.iter().any(|(_, it)| it.stands_alone()));
-        let open: PageSet = open.map(|(page, _)| page.0).collect();
-        if !open.is_empty() && self.affords_images(open.len() * last.shape.page_size.bytes() as u64) {
-            let closed = Box::pin(self.write_with(segment, Images::Fresh(open, last.version)));
-            match tokio::time::timeout(TIME_FOR_IMAGES, closed).await {
-                Ok(Ok(writer)) => return Ok(writer.finish(Kind::Changes).await?.0),
+        let open = if is_inline { PageSet::new() } else { segment.open_pages() };
+        let has_images =
+            !open.is_empty() && self.affords_images(open.len() * last.shape.page_size.bytes() as u64);
+        if let Some(delegator) = Delegator::of(self).filter(|_| !is_inline)
+            && let Some((layer, anchor)) = delegator.fold(segment, has_images).await
+        {
+            return Ok((layer, Some(anchor)));
+        }
+        let anchor = self.anchor_for_fold(last.version).await?;
+        let _permit = self.archive.cell(self.cell()).folds.acquire().await;
+        let write = |images| Box::pin(self.versions.write_segment(LayerWriter::new(self), segment, images));
+        if has_images {
+            match tokio::time::timeout(TIME_FOR_IMAGES, write(Images::Fresh(open, last.version))).await {
+                Ok(Ok(writer)) => return Ok((writer.finish(Kind::Changes).await?.0, anchor)),
                 _ => self.note_left_open(),
             }
         }
-        Ok(Box::pin(self.write_with(segment, Images::None)).await?.finish(Kind::Changes).await?.0)
+        Ok((write(Images::None).await?.finish_or_inline(Kind::Changes, is_inline).await?.0, anchor))
     }
 
-    async fn write_with(&self, segment: &Segment, images: Images) -> Result<LayerWriter, Error> {
+    /// Frees the memory of commits that are folded.
+    pub(crate) async fn forget_memtable_through(&self, version: Version) -> Result<(), Error> {
+        let segments = {
+            let mut state = self.versions.state.write();
+            let segments = state.memtable.drain_through(version);
+            self.versions.publish(&state);
+            segments
+        };
+        if !segments.is_empty() {
+            // That takes milliseconds, for which commits should not wait.
+            offload(move || drop(segments)).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Versions {
+    /// Gives a writer all of a segment.
+    pub(crate) async fn write_segment(
+        &self,
+        mut writer: LayerWriter,
+        segment: &Segment,
+        images: Images,
+    ) -> Result<LayerWriter, Error> {
         let mut pages: Vec<_> = segment.pages.iter().collect();
         pages.sort_unstable_by_key(|(page, _)| **page);
-        let mut writer = LayerWriter::new(self);
-        let mut out = WithImages::new(&mut writer, images, Source::Versions(&self.versions));
+        let mut out = WithImages::new(&mut writer, images, Source::Versions(self));
         let first = segment.commits[0].commit.version;
         let mut hidden = self.stored_among(&segment.unwritten).await?.into_iter().map(PageNo).peekable();
         for (page, revisions) in pages {
@@ -121,33 +148,17 @@ impl History {
         if pages.is_empty() {
             return Ok(PageSet::new());
         }
-        self.versions
-            .reread(|| async {
-                let mut stored = PageSet::new();
-                let manifest = self.manifest();
-                if manifest.damaged_layers().next().is_some() {
-                    return Ok(pages.clone());
-                }
-                for layer in &manifest.layers {
-                    stored |= &self.archive.packs.root(layer).await?.pages & pages;
-                }
-                Ok(stored)
-            })
-            .await
-    }
-
-    /// Frees the memory of commits that are folded.
-    pub(crate) async fn forget_memtable_through(&self, version: Version) -> Result<(), Error> {
-        let segments = {
-            let mut state = self.versions.state.write();
-            let segments = state.memtable.drain_through(version);
-            self.versions.publish(&state);
-            segments
-        };
-        if !segments.is_empty() {
-            // That takes milliseconds, for which commits should not wait.
-            offload(move || drop(segments)).await?;
-        }
-        Ok(())
+        self.reread(|| async {
+            let mut stored = PageSet::new();
+            let manifest = self.manifest();
+            if manifest.damaged_layers().next().is_some() {
+                return Ok(pages.clone());
+            }
+            for layer in &manifest.layers {
+                stored |= &self.archive.packs.root(layer).await?.pages & pages;
+            }
+            Ok(stored)
+        })
+        .await
     }
 }

@@ -37,6 +37,7 @@ pub struct History {
     pub(crate) prover: tokio::sync::Mutex<Option<Prover>>,
     pub(crate) layer_refs: Arc<LayerRefs>,
     pub(crate) maintenance: Maintenance,
+    pub(crate) jobs: crate::jobs::Jobs,
     /// A database without a name has no checkpoints.
     pub(crate) checkpointer: Option<Checkpointer>,
     pub(crate) origins: crate::origins::Origins,

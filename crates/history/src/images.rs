@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::layer::{Key, Layer, LayerWriter, Packs};
 use crate::revision::{Chain, Revision};
@@ -23,6 +24,7 @@ const BYTES_A_SECOND: f64 = (1 << 20) as f64;
 const BURST: Duration = Duration::from_secs(64);
 
 /// Which images a layer gets.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Images {
     None,
     /// Fresh ones, as of the layer's last version. These pages are expected to need one that must be read.

@@ -113,6 +113,11 @@ impl Keys {
         format!("db/{}/put/", self.id).into()..format!("db/{}/put0", self.id).into()
     }
 
+    /// The key without which no relay may store a pack.
+    pub fn job_permit(&self) -> Bytes {
+        format!("db/{}/permit", self.id).into()
+    }
+
     pub fn owned_in(&self, epoch: Epoch) -> Guard {
         Guard { key: self.fence.clone(), value: Some(encode(&Fence::Owned(epoch))) }
     }

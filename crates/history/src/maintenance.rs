@@ -106,6 +106,11 @@ impl Maintenance {
         self.awaited.clone()
     }
 
+    /// Whether a request may be waiting for the loops.
+    pub fn is_awaited(&self) -> bool {
+        Arc::strong_count(&self.awaited) > 1
+    }
+
     pub fn fold_soon(&self) {
         self.fold_now.notify_one();
     }
@@ -288,8 +293,7 @@ impl History {
 
 /// The loops share it, since a fold may wait for either of the others.
 fn urgency(history: &History) -> f64 {
-    let is_awaited = Arc::strong_count(&history.maintenance.awaited) > 1;
-    if is_awaited || history.is_short_of_room() || history.passed_limit().is_some() {
+    if history.maintenance.is_awaited() || history.is_short_of_room() || history.passed_limit().is_some() {
         return 1.0;
     }
     let (options, unfolded) = (&history.archive.options, history.versions.published.load().unfolded);
@@ -379,7 +383,10 @@ async fn prove_loop(mut pacer: Pacer) {
     let mut next_start = Instant::now();
     while let Some(history) = pacer.next().await {
         let round = async {
-            history.prove_through(history.head().version).await?;
+            // Otherwise they come with each fold, and are computed here only for whoever asks sooner.
+            if !history.jobs.has_workers() {
+                history.prove_through(history.head().version).await?;
+            }
             if history.needs_chain() && Instant::now() >= next_start {
                 let started = Box::pin(history.start_chain()).await;
                 if let Err(Error::Damaged(_)) = started {

@@ -40,6 +40,37 @@ impl Segment {
         self.split(page, version)[0].last().filter(|(written, _)| *written == version).map(|(_, it)| it)
     }
 
+    /// The pages that have only deltas here.
+    pub fn open_pages(&self) -> PageSet {
+        let open =
+            self.pages.iter().filter(|(_, revisions)| !revisions.iter().any(|(_, it)| it.stands_alone()));
+        open.map(|(page, _)| page.0).collect()
+    }
+
+    /// A copy of the commits after one version and up to another, if `parts` begin with those and they can be one segment.
+    pub fn join(parts: &[Arc<Self>], after: Version, last: Version) -> Option<Self> {
+        let Self { staged, unwritten, free, .. } =
+            &**parts.first().filter(|it| it.commits[0].commit.version == after.next())?;
+        let mut all = Self {
+            staged: staged.clone(),
+            unwritten: unwritten.clone(),
+            free: free.clone(),
+            ..Self::default()
+        };
+        for part in parts.iter().take_while(|it| it.commits[0].commit.version <= last) {
+            if !all.commits.is_empty() && (part.staged.is_some() || !part.unwritten.is_empty()) {
+                return None;
+            }
+            all.commits.extend(part.commits.iter().take_while(|it| it.commit.version <= last).cloned());
+            for page in part.pages.keys() {
+                if let [revisions @ [_, ..], _] = part.split(*page, last) {
+                    all.pages.entry(*page).or_default().extend_from_slice(revisions);
+                }
+            }
+        }
+        Some(all).filter(|it| it.last().is_some_and(|it| it.version == last))
+    }
+
     /// Takes out the commits after a version, which is one of its own.
     fn split_off(&mut self, version: Version) -> Self {
         let commits = self.commits.split_off(self.commits.partition_point(|it| it.commit.version <= version));
@@ -106,6 +137,12 @@ impl Memtable {
             self.seal();
             self.open = rest;
         }
+    }
+
+    /// The segments that hold a commit after `version`, to be read without the lock.
+    pub fn seal_and_share(&mut self, version: Version) -> Vec<Arc<Segment>> {
+        self.seal();
+        self.sealed.iter().filter(|segment| segment.ends_after(version)).cloned().collect()
     }
 
     pub fn sealed_after(&self, folded: Version) -> Option<Arc<Segment>> {

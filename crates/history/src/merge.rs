@@ -10,9 +10,10 @@ use crate::collect::Occasion;
 use crate::collect::flatten::write_commits;
 use crate::error::unless_damaged;
 use crate::images::{Images, Source, WithImages, open_pages};
+use crate::jobs::Delegator;
 use crate::layer::{Cut, Kind, Layer, LayerWriter, Scan, since_base};
 use crate::manifest::Manifest;
-use crate::{Error, History, Options};
+use crate::{Error, History, Options, Versions};
 
 /// How many layers are merged at once. The most bounds a merge's memory.
 const FAN_IN: Range<usize> = 8..33;
@@ -148,10 +149,17 @@ impl History {
     pub(crate) async fn merge(&self, layers: Vec<Layer>, closing: Closing) -> Result<(), Error> {
         let images = self.images_for_merge(&layers, closing).await?;
         let is_optional = closing == Closing::IfCheap && !matches!(images, Images::None);
-        let merged = match self.write_merged(&layers, images).await {
-            // The damage may be in an older layer.
-            Err(Error::Damaged(_)) if is_optional => self.write_merged(&layers, Images::None).await?,
-            merged => merged?,
+        let write = |images| self.versions.write_merged(LayerWriter::new(self), &layers, images);
+        let merged = if let Some(delegator) = Delegator::of(self)
+            && let Some(merged) = delegator.merge(&layers, images.clone()).await
+        {
+            merged
+        } else {
+            match write(images).await {
+                // The damage may be in an older layer.
+                Err(Error::Damaged(_)) if is_optional => write(Images::None).await?,
+                merged => merged?,
+            }
         };
         self.announce(&merged).await;
         self.publish(|manifest| drop(manifest.layers.splice(manifest.place_of(&layers), [merged]))).await
@@ -209,11 +217,19 @@ impl History {
     pub(crate) fn note_left_open(&self) {
         *self.maintenance.left_open.lock() = Some(self.archive.options.clock.steady());
     }
+}
 
-    async fn write_merged(&self, layers: &[Layer], images: Images) -> Result<Layer, Error> {
+impl Versions {
+    /// The layer that says the same as some neighbouring ones.
+    pub(crate) async fn write_merged(
+        &self,
+        mut writer: LayerWriter,
+        layers: &[Layer],
+        images: Images,
+    ) -> Result<Layer, Error> {
         let kind = if matches!(images, Images::Carried(..)) { Kind::Full } else { Kind::Changes };
-        let (packs, mut writer) = (&self.archive.packs, LayerWriter::new(self));
-        let mut pages = WithImages::new(&mut writer, images, Source::Versions(&self.versions));
+        let packs = &self.archive.packs;
+        let mut pages = WithImages::new(&mut writer, images, Source::Versions(self));
         let mut scan = Scan::new(packs, layers);
         while let Some((key, revision)) = scan.next().await? {
             // A purge may rewrite a full layer, whose carried images are older.

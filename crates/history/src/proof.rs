@@ -12,6 +12,7 @@ use pagefold_format::{Author, Page, PageNo, PageSet, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::Manifest;
+use crate::memtable::Segment;
 use crate::offload::offload;
 use crate::revision::Revision;
 use crate::spare_time::give_way;
@@ -45,6 +46,16 @@ enum Content {
 impl Anchor {
     pub fn due(digest: Digest) -> Self {
         Self { digest, content: Content::Due }
+    }
+
+    pub fn is_known(&self) -> bool {
+        matches!(self.content, Content::Known(_))
+    }
+
+    /// Gives the commits after the version that this is of their digests, and returns the anchor at the `last`.
+    pub async fn extend(self, versions: &Versions, version: Version, last: Version) -> Result<Self, Error> {
+        let mut prover = Prover { version, anchor: self, passed: VecDeque::new() };
+        prover.advance(versions, last).await.map(|()| prover.anchor)
     }
 }
 
@@ -83,7 +94,7 @@ impl Prover {
     /// It may be cancelled, or fail, at any point: it changes only at the end of a round.
     async fn advance(&mut self, versions: &Versions, to: Version) -> Result<(), Error> {
         while self.version < to {
-            let round = versions.state.read().round(self.version);
+            let round = versions.state.read().round(self.version, to);
             let Round { starts_segment, commits, changes } = round
                 .ok_or_else(|| Error::Unavailable("the commits to be hashed have been folded".into()))?;
             if starts_segment && self.passed.back().is_none_or(|(version, _)| *version < self.version) {
@@ -119,13 +130,15 @@ enum Changes {
 }
 
 impl State {
-    /// The next commits after `from`. An owner folds none before it is proved, but a follower's may have left the memtable.
-    fn round(&self, from: Version) -> Option<Round> {
+    /// The next commits after `from`, up to `to`. An owner folds none before it is proved, but a follower's may have left the memtable.
+    fn round(&self, from: Version, to: Version) -> Option<Round> {
         let segment = self.memtable.segments_after(from).next().filter(|_| self.memtable.covers(from))?;
         let start = segment.commits.partition_point(|each| each.commit.version <= from);
         let staged = segment.staged.as_ref().filter(|_| start == 0);
         let (mut commits, mut changes, mut room) = (Vec::new(), Vec::new(), ROUND_PAGES);
-        for each in segment.commits[start..].iter().take_while(|_| staged.is_none()) {
+        for each in
+            segment.commits[start..].iter().take_while(|it| staged.is_none() && it.commit.version <= to)
+        {
             let Some(left) = room.checked_sub(each.touched.page_count().max(1)) else { break };
             let revise = |page| Some((page, segment.revision(page, each.commit.version)?.clone()));
             // A page that was dropped has no revision.
@@ -174,6 +187,31 @@ impl History {
         prover.passed.retain(|(version, _)| *version >= last);
         let passed = prover.passed.front().filter(|(version, _)| *version == last);
         Ok(Some(passed.map_or(&prover.anchor, |(_, anchor)| anchor).clone()))
+    }
+
+    /// Takes the digests that a relay has computed for the oldest segment that is not folded, between two anchors.
+    pub(crate) async fn adopt_digests(
+        &self,
+        segment: &Segment,
+        start: &Anchor,
+        contents: Vec<Digest>,
+        end: &Anchor,
+    ) {
+        let mut prover = self.prover.lock().await;
+        let mut digest = start.digest;
+        for (metadata, content) in segment.commits.iter().zip(contents) {
+            let proof = Proof { previous: digest, content };
+            assert_eq!(*metadata.proof.get_or_init(|| proof), proof, "a digest never changes");
+            digest = proof.digest(metadata.commit.version, metadata.commit.time, &metadata.author);
+        }
+        assert_eq!(digest, end.digest, "a relay has the same commits");
+        let version = segment.last().expect("no segment is empty").version;
+        match &mut *prover {
+            Some(prover) if prover.version > version => {
+                prover.passed.retain(|(passed, _)| *passed >= version)
+            }
+            prover => *prover = Some(Prover { version, anchor: end.clone(), passed: VecDeque::new() }),
+        }
     }
 
     /// The anchor at a pinned version that has been folded. Little is read, whatever the database's size.

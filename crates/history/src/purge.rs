@@ -53,6 +53,7 @@ impl History {
         self.fold().await?;
         let mut replaced: BTreeSet<_> = self.manifest().all_layers().map(|layer| layer.id).collect();
         Box::pin(self.tidy_now(Wanted::ToPurge)).await?;
+        crate::jobs::stop_strays(self).await?;
         self.replace_checkpoints().await?;
         replaced.extend(self.checkpointer.iter().flat_map(|it| it.lent_layers()));
         self.manifest().all_layers().for_each(|layer| _ = replaced.remove(&layer.id));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagefold_format::{Epoch, Timestamp};
-use pagefold_store::{CommitStore, Op, PackError, Write, watch_puts};
+use pagefold_store::{CommitStore, Guard, Op, PackError, Write, watch_puts};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::after;
@@ -32,18 +32,38 @@ pub(crate) struct PutNotes {
     store: Arc<dyn CommitStore>,
     keys: Keys,
     epoch: Epoch,
+    /// What a relay must find in the store, to go on with a [job](crate::jobs).
+    permit: Option<Bytes>,
 }
 
 impl PutNotes {
     /// `None` if no put can be late, or not every server knows of notes.
     pub fn of(history: &History) -> Option<Self> {
-        let History { archive, store, keys, epoch, .. } = history;
-        (archive.packs.store.may_put_late() && (archive.options.may_note_puts)()).then(|| Self {
+        let archive = &history.archive;
+        (archive.packs.store.may_put_late() && (archive.options.may_note_puts)())
+            .then(|| Self::reading(history))
+    }
+
+    /// For a purge. A relay leaves notes whatever the store is.
+    pub fn reading(History { archive, store, keys, epoch, .. }: &History) -> Self {
+        Self {
             archive: archive.clone(),
             store: store.clone(),
             keys: keys.clone(),
             epoch: *epoch,
-        })
+            permit: None,
+        }
+    }
+
+    /// For a relay.
+    pub fn under_permit(
+        archive: Arc<Archive>,
+        store: Arc<dyn CommitStore>,
+        keys: Keys,
+        epoch: Epoch,
+        permit: Bytes,
+    ) -> Self {
+        Self { archive, store, keys, epoch, permit: Some(permit) }
     }
 
     /// Does puts under a note. They go on if the caller leaves, so that a move puts nothing in doubt.
@@ -69,8 +89,9 @@ impl PutNotes {
     }
 
     async fn add(&self, key: &Bytes) -> Result<(), Error> {
-        let write =
-            Write { guards: vec![self.keys.owned_in(self.epoch)], ops: vec![self.dated(key.clone())] };
+        let mut guards = vec![self.keys.owned_in(self.epoch)];
+        guards.extend(self.permit.clone().map(|it| Guard { key: self.keys.job_permit(), value: Some(it) }));
+        let write = Write { guards, ops: vec![self.dated(key.clone())] };
         keys::write(&*self.store, write).await?.then_some(()).ok_or(Error::Deposed)
     }
 
@@ -117,7 +138,7 @@ impl PutNotes {
                 notes.push((key, Duration::from_micros(left)));
             } else {
                 let ops = vec![Op::Delete(only(&key))];
-                let guards = vec![pagefold_store::Guard { key, value: Some(value) }];
+                let guards = vec![Guard { key, value: Some(value) }];
                 keys::write(&*self.store, Write { guards, ops }).await?;
             }
         }

@@ -31,8 +31,8 @@ pub(crate) struct Replayed {
 /// A follower's [`Replayed`]. Its steps bring that up to date, and so does any read that finds a layer gone.
 pub(crate) struct Followed {
     archive: Arc<Archive>,
-    store: Arc<dyn CommitStore>,
-    keys: Keys,
+    pub store: Arc<dyn CommitStore>,
+    pub keys: Keys,
     slot: tokio::sync::Mutex<Option<Replayed>>,
     /// How many [`Pushed`](crate::Pushed) there are. While there is one, the log is not read beyond the head.
     pushers: AtomicUsize,

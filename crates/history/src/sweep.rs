@@ -104,6 +104,7 @@ impl Archive {
                 Op::Delete(keys.log_from(Version(0))),
                 Op::Delete(keys.announcements()),
                 Op::Delete(keys.put_notes()),
+                Op::Delete(only(&keys.job_permit())),
             ];
             let mut guards = vec![Guard { key: keys.fence.clone(), value: fence.clone() }];
             guards.extend(unchanged);

@@ -75,7 +75,6 @@ pub struct Reply {
     /// A commit is acknowledged only if this allows it.
     pub last_check: Option<LastCheck>,
     /// What a relay has worked out for it.
-    #[expect(dead_code, reason = "no relay sends one yet")]
     pub precheck: Option<Box<trunk::Precheck>>,
     pub timer: StageTimer,
     /// Where the size of its answer counts.

@@ -6,10 +6,11 @@
 //! [`OrderedPages`](super::OrderedPages).
 
 use pagefold_format::tree::{self, Draft, Pages, WorkBudget};
-use pagefold_format::{Page, PageNo, PageSize, Version};
+use pagefold_format::{Delta, Page, PageNo, PageSize, Version};
 use pagefold_protocol::rows::{MOST_ROWS, RangeRead, Rows};
+use pagefold_protocol::trunk;
 
-use super::outcome::RowEdits;
+use super::outcome::{Rewrite, RowEdits};
 use super::{MOST_EDITED_BYTES, Past};
 
 /// A commit that asks for pages more often than this has the rest of its work done in its turn.
@@ -78,6 +79,30 @@ impl Precheck {
             precheck.trees.extend(edits.map(|edits| EditedTree { root, edits, pages }));
         }
         precheck
+    }
+
+    /// What a relay sends of it: no page, only deltas. A tree that frees a page is left out.
+    pub fn into_sent(self) -> trunk::Precheck {
+        let sent = |EditedTree { root, edits, pages }| trunk::EditedTree {
+            root,
+            pages,
+            writes: edits.writes.into_iter().map(|it| (it.number, it.delta)).collect(),
+        };
+        let trees = self.trees.into_iter().filter(|tree| tree.edits.freed.is_empty()).map(sent).collect();
+        trunk::Precheck { version: self.version, ranges: self.ranges, trees }
+    }
+
+    /// The same again at the owner. A tree is left out if one of the pages that it rewrites is not in memory.
+    pub fn from_sent(trunk::Precheck { version, ranges, trees }: trunk::Precheck, past: &impl Past) -> Self {
+        let rewrite = |(number, delta): (PageNo, Delta)| {
+            let before = past.page(number, version)?;
+            Some(Rewrite { number, after: delta.apply(&before).ok()?, before: Some(before), delta })
+        };
+        let trees = trees.into_iter().filter_map(|trunk::EditedTree { root, pages, writes }| {
+            let writes = writes.into_iter().map(rewrite).collect::<Option<_>>()?;
+            Some(EditedTree { root, edits: RowEdits::new(writes, Vec::new()), pages })
+        });
+        Self { version, ranges, trees: trees.collect(), ..Self::default() }
     }
 
     /// The version that it was made on.

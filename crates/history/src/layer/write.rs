@@ -16,7 +16,7 @@ use crate::put_notes::PutNotes;
 use crate::record::CommitMetadata;
 use crate::revision::Revision;
 use crate::spare_time::give_way;
-use crate::{Error, History};
+use crate::{Archive, Error, History};
 
 /// A pack's first bytes. The last is the format's version.
 pub(super) const MAGIC: &[u8; 8] = b"PGFPACK1";
@@ -128,6 +128,16 @@ impl LayerWriter {
             pack_bytes: history.archive.options.pack_bytes,
             counts_newest: (history.archive.options.may_reshape)(),
             ..Self::apart(history.archive.packs.clone(), id, Blocking::Current)
+        }
+    }
+
+    /// Writes a layer that another server's owner has named.
+    pub fn for_job(archive: &Archive, id: LayerId, notes: PutNotes) -> Self {
+        Self {
+            notes: Some(notes),
+            pack_bytes: archive.options.pack_bytes,
+            counts_newest: (archive.options.may_reshape)(),
+            ..Self::apart(archive.packs.clone(), id, Blocking::Current)
         }
     }
 

@@ -8,6 +8,7 @@ mod faults;
 mod follower;
 mod forgery;
 mod interruptions;
+mod jobs;
 mod log;
 mod mend;
 mod model;

@@ -70,7 +70,7 @@ pub struct Owner {
     history: Arc<History>,
     /// Its reader serves for as long as the serial part does, and has its locks taken after that part's.
     pub served: Arc<Served>,
-    pub trunks: Trunks,
+    pub trunks: Arc<Trunks>,
     older_changes: OlderChanges,
     inheritance: Inheritance,
     lease: Arc<Lease>,
@@ -120,7 +120,8 @@ impl Owner {
                 "an earlier release set `ids loose`, so it covers only AUTOINCREMENT; set it again to cover every table"
             );
         }
-        let first_expiry = Arc::<FirstExpiry>::default();
+        let (first_expiry, trunks) = (Arc::<FirstExpiry>::default(), Arc::new(Trunks::after(history.head())));
+        history.use_workers(trunks.clone());
         let serve = |owner: &Weak<Self>| {
             let (owner, lease, first_expiry) = (owner.clone(), lease.clone(), first_expiry.clone());
             let tenure = Tenure { owner, history: history.clone(), lease, first_expiry };
@@ -133,7 +134,7 @@ impl Owner {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
             served: serve(this),
-            trunks: Trunks::after(history.head()),
+            trunks,
             ownership: ownership.clone(),
             history: history.clone(),
             older_changes: OlderChanges::default(),

@@ -228,7 +228,7 @@ impl Owner {
         limits: Limits,
         commit: Commit,
         context: Context,
-        reply: Reply,
+        mut reply: Reply,
     ) {
         let (id, seen) = (commit.id, commit.seen);
         let Context { bases, sequence_pages, staged, conditions, room } = context;
@@ -242,7 +242,10 @@ impl Owner {
                     Ok(zeroed) => zeroed,
                     Err(refusal) => return reply.refuse(refusal),
                 };
-                proposal.precheck = self.precheck(&proposal.rows);
+                proposal.precheck = match reply.precheck.take() {
+                    Some(sent) => Precheck::from_sent(*sent, &InMemory(self)),
+                    None => self.precheck(&proposal.rows),
+                };
                 proposal.precheck.sequence_pages = sequence_pages;
                 let waiter = Waiter { room, ..Waiter::new(caller, reply, seen) };
                 self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form, zeroed }), waiter);

@@ -129,7 +129,7 @@ impl OwnerEnd {
                 self.send_manifest();
                 self.trunk.put(&Down::Vouch(self.vouch(ask)));
             }
-            Up::Done(..) => {}
+            Up::Done(job, outcome) => self.trunk.jobs.finish(job, outcome),
         }
     }
 

@@ -8,6 +8,7 @@ use pagefold_protocol::{Refusal, frame};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::jobs::OpenJobs;
 use crate::reply::Peer;
 
 /// No larger buffer is kept from one write to the next.
@@ -19,6 +20,7 @@ pub struct Trunk {
     pub relay: String,
     /// Whether clients may be sent there.
     pub is_serving: AtomicBool,
+    pub(super) jobs: OpenJobs,
     wire: Arc<dyn Peer>,
     /// `None` once it has ended.
     queue: Mutex<Option<Queue>>,
@@ -37,7 +39,15 @@ struct Queue {
 impl Trunk {
     pub(super) fn new(relay: String, wire: Arc<dyn Peer>, is_held: Arc<AtomicBool>) -> Arc<Self> {
         let queue = Mutex::new(Some(Queue::default()));
-        Arc::new(Self { relay, is_serving: false.into(), wire, queue, is_held, knock: Notify::new() })
+        Arc::new(Self {
+            relay,
+            is_serving: false.into(),
+            jobs: OpenJobs::default(),
+            wire,
+            queue,
+            is_held,
+            knock: Notify::new(),
+        })
     }
 
     pub fn put(&self, message: &Down) {
@@ -84,6 +94,7 @@ impl Trunk {
         frames
             .extend(frame::encode(frame::ONE_WAY, &Down::Detached(why)).expect("a refusal fits in a frame"));
         self.wire.send(&frames);
+        self.jobs.end();
         self.knock.notify_one();
     }
 

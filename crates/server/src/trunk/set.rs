@@ -96,8 +96,11 @@ impl Trunks {
 
     /// The addresses of the relays that clients may be sent to.
     pub fn relays(&self) -> Vec<String> {
-        let state = self.state.lock();
-        state.trunks.iter().filter(|it| it.is_serving.load(SeqCst)).map(|it| it.relay.clone()).collect()
+        self.serving().iter().map(|it| it.relay.clone()).collect()
+    }
+
+    pub(super) fn serving(&self) -> Vec<Arc<Trunk>> {
+        self.state.lock().trunks.iter().filter(|it| it.is_serving.load(SeqCst)).cloned().collect()
     }
 
     /// For an owner that stops. This comes before its server can have another, whose answers must not go down these.

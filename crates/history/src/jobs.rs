@@ -1,0 +1,260 @@
+//! Folds and merges as *jobs*, which an owner has a relay do. `journal/relay-jobs.md` has the reasons.
+//!
+//! The owner alone chooses the work, names the layer, keeps its reference, publishes and deletes. The relay hashes the commits
+//! and stores the layer's packs. If it fails or is slow, the owner gives that name up, and does the work itself under another.
+//!
+//! A relay that has been given up on may still be writing. Each of its puts therefore has a [note](crate::put_notes), which it can
+//! write only in the job's epoch and while the job's *permit* is in the commit store. A purge takes that away.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use pagefold_format::proof::Digest;
+use pagefold_format::{Epoch, Version};
+use pagefold_store::{Guard, Op, Write};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::images::Images;
+use crate::keys::{self, only};
+use crate::layer::{Kind, Layer, LayerId, LayerWriter, Shares};
+use crate::memtable::Segment;
+use crate::offload::offload;
+use crate::proof::Anchor;
+use crate::put_notes::PutNotes;
+use crate::{Commit, Error, History, Pushed, Urgency, Versions, in_spare_time};
+
+/// An owner waits this long for a job, and a second more for each [`SLOWEST_RATE`] bytes.
+const LEAST_TIME: Duration = Duration::from_secs(15);
+const SLOWEST_RATE: u64 = 1 << 20;
+/// A relay's jobs no longer give way to its requests once the memtable is this many times as large as is folded. That is
+/// before the owner's own work would not.
+const URGENT_MEMTABLE: f64 = 3.0;
+
+/// Those who can do an owner's jobs.
+pub trait Workers: Send + Sync {
+    /// Whether there is any.
+    fn any(&self) -> bool;
+
+    /// Gives one of them this manifest, and then a job for [`Pushed::job`]. Dropping the future cancels that.
+    fn run(&self, manifest: Bytes, job: Bytes) -> BoxFuture<'_, Result<Bytes, String>>;
+}
+
+/// What an owner knows of its jobs.
+#[derive(Default)]
+pub(crate) struct Jobs {
+    workers: OnceLock<Arc<dyn Workers>>,
+    /// Whether the permit that is in the store has been given to a job that did not succeed.
+    has_strays: AtomicBool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Job {
+    epoch: Epoch,
+    permit: Bytes,
+    layer: LayerId,
+    work: Work,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Work {
+    /// The commits after one, up to another. The anchor is that of the first.
+    Fold { after: Version, last: Commit, anchor: Anchor, has_images: bool },
+    /// These layers of the manifest, each with its fingerprint.
+    Merge { layers: Vec<(LayerId, u64)>, images: Images },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Done {
+    layer: Layer,
+    shares: Shares,
+    /// For a fold, each commit's content digest, and the anchor after the last.
+    proved: Option<(Vec<Digest>, Anchor)>,
+}
+
+impl Jobs {
+    pub fn has_workers(&self) -> bool {
+        self.workers.get().is_some_and(|workers| workers.any())
+    }
+}
+
+impl History {
+    /// Has its background folds and merges done by these, whenever there are any.
+    pub fn use_workers(&self, workers: Arc<dyn Workers>) {
+        _ = self.jobs.workers.set(workers);
+    }
+}
+
+/// An owner's side of its jobs.
+pub(crate) struct Delegator<'a> {
+    history: &'a History,
+    workers: &'a dyn Workers,
+}
+
+/// Notes a job as a stray, unless it is forgotten. The owner's own task can be cancelled too.
+struct Open<'a>(&'a Jobs);
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        self.0.has_strays.store(true, SeqCst);
+    }
+}
+
+impl<'a> Delegator<'a> {
+    /// `None` if the owner should do the work itself, as it does whenever a request waits for it.
+    pub fn of(history: &'a History) -> Option<Self> {
+        let workers =
+            history.jobs.workers.get().filter(|it| it.any() && !history.maintenance.is_awaited())?;
+        Some(Self { history, workers: &**workers })
+    }
+
+    /// The layer of the oldest segment that is not folded, and the anchor at its end. Its commits have their digests then.
+    pub async fn fold(self, segment: &Segment, has_images: bool) -> Option<(Layer, Anchor)> {
+        let (manifest, last) = (self.history.manifest(), *segment.last()?);
+        let anchor = manifest.anchor.clone().filter(Anchor::is_known)?;
+        let work = Work::Fold { after: manifest.folded.version, last, anchor: anchor.clone(), has_images };
+        let (layer, proved) = self.run(work, segment.weight).await?;
+        let (contents, end) = proved.filter(|(contents, _)| contents.len() == segment.commits.len())?;
+        self.history.adopt_digests(segment, &anchor, contents, &end).await;
+        Some((layer, end))
+    }
+
+    /// The layer that says the same as these.
+    pub async fn merge(self, layers: &[Layer], images: Images) -> Option<Layer> {
+        let work =
+            Work::Merge { layers: layers.iter().map(|it| (it.id, it.fingerprint())).collect(), images };
+        self.run(work, layers.iter().map(|it| it.bytes).sum()).await.map(|(layer, _)| layer)
+    }
+
+    async fn run(&self, work: Work, bytes: u64) -> Option<(Layer, Option<(Vec<Digest>, Anchor)>)> {
+        let Self { history, workers } = *self;
+        let ((id, reference), open) = (history.new_layer(), Open(&history.jobs));
+        let exchange = async {
+            let job =
+                keys::encode(&Job { epoch: history.epoch, permit: permit(history).await?, layer: id, work });
+            keys::decode::<Done>(
+                &workers.run(history.manifest().encode(), job).await.map_err(Error::Unavailable)?,
+            )
+        };
+        let limit = LEAST_TIME + Duration::from_secs(bytes / SLOWEST_RATE);
+        let outcome =
+            timeout(limit, exchange).await.unwrap_or(Err(Error::Unavailable("it took too long".into())));
+        let Done { layer, shares, proved } = outcome
+            .inspect_err(
+                |error| tracing::info!(database = %history.id, %error, "a relay's job is left to the owner"),
+            )
+            .ok()?;
+        std::mem::forget(open);
+        let layer = Layer { shares, reference, ..layer };
+        history.layer_refs.note_finished(&layer);
+        // As if it had been written here. Without the copies, the first reads of it are only slower.
+        if history.archive.options.disk.as_ref().is_some_and(|disk| layer.bytes <= disk.capacity() / 2) {
+            for pack in layer.packs() {
+                _ = history.archive.packs.copy_to_disk(id.pack_name(pack)).await;
+            }
+        }
+        Some((layer, proved))
+    }
+}
+
+/// The permit that is in the store, or else a new one.
+async fn permit(history: &History) -> Result<Bytes, Error> {
+    let key = history.keys.job_permit();
+    if let Some(permit) = history.store.get(key.clone()).await? {
+        return Ok(permit);
+    }
+    let permit = keys::encode(&fastrand::u64(..));
+    let guards = vec![history.keys.owned_in(history.epoch), Guard { key: key.clone(), value: None }];
+    let is_new =
+        keys::write(&*history.store, Write { guards, ops: vec![Op::Put(key, permit.clone())] }).await?;
+    is_new.then_some(permit).ok_or_else(|| Error::Unavailable("another job has just begun".into()))
+}
+
+/// Sees to it that no job which was given up stores anything from now on, and marks what those have stored for the sweep. A purge
+/// calls this after its rewrites, which have waited for the jobs that were open.
+pub(crate) async fn stop_strays(history: &History) -> Result<(), Error> {
+    if !history.jobs.has_strays.swap(false, SeqCst) {
+        return Ok(());
+    }
+    let unfinished = Open(&history.jobs);
+    let (guards, ops) =
+        (vec![history.keys.owned_in(history.epoch)], vec![Op::Delete(only(&history.keys.job_permit()))]);
+    keys::write(&*history.store, Write { guards, ops }).await?.then_some(()).ok_or(Error::Deposed)?;
+    if PutNotes::reading(history).settle().await?.is_some() {
+        let why =
+            "a relay has stopped in the middle of storing a pack; purge again once it runs, or in 15 minutes";
+        return Err(Error::Invalid(why.into()));
+    }
+    history.find_orphans().await?;
+    history.sweep().await.map(|()| std::mem::forget(unfinished))
+}
+
+impl Pushed {
+    /// Does an owner's job in spare time, and gives what to send back. Dropping it stops it, but for puts that are under way.
+    pub fn job(&self, job: Bytes) -> impl Future<Output = Result<Bytes, String>> + Send + use<> {
+        let (versions, followed) = (self.versions().clone(), self.followed.clone());
+        let watched = versions.clone();
+        let urgency: Urgency = Arc::new(move || {
+            let memtables =
+                watched.published.load().unfolded as f64 / watched.archive.options.fold_bytes as f64;
+            (memtables - 1.0) / (URGENT_MEMTABLE - 1.0)
+        });
+        let work = async move {
+            let Job { epoch, permit, layer, work } = keys::decode(&job)?;
+            let (archive, store, keys) = (&versions.archive, followed.store.clone(), followed.keys.clone());
+            let notes = PutNotes::under_permit(archive.clone(), store, keys, epoch, permit);
+            let writer = LayerWriter::for_job(archive, layer, notes);
+            let (layer, proved) = match work {
+                Work::Fold { after, last, anchor, has_images } => {
+                    fold(&versions, writer, (after, anchor), last, has_images).await?
+                }
+                Work::Merge { layers, images } => (merge(&versions, writer, &layers, images).await?, None),
+            };
+            Ok::<_, Error>(keys::encode(&Done { shares: layer.shares, layer, proved }))
+        };
+        async move { in_spare_time(urgency, Box::pin(work)).await.map_err(|error| error.to_string()) }
+    }
+}
+
+async fn fold(
+    versions: &Versions,
+    writer: LayerWriter,
+    (after, anchor): (Version, Anchor),
+    last: Commit,
+    has_images: bool,
+) -> Result<(Layer, Option<(Vec<Digest>, Anchor)>), Error> {
+    if versions.manifest().folded.version != after || versions.commit(last.version).await? != last {
+        return Err(out_of_step());
+    }
+    let anchor = anchor.extend(versions, after, last.version).await?;
+    // A seal before the head would be behind a standby's prover, which needs the anchor at each.
+    let parts = versions.state.write().memtable.seal_and_share(after);
+    let segment =
+        offload(move || Segment::join(&parts, after, last.version)).await?.ok_or_else(out_of_step)?;
+    let contents: Option<_> = segment.commits.iter().map(|it| Some(it.proof.get()?.content)).collect();
+    let contents = contents.ok_or_else(out_of_step)?;
+    let images = if has_images { Images::Fresh(segment.open_pages(), last.version) } else { Images::None };
+    let (layer, _) = versions.write_segment(writer, &segment, images).await?.finish(Kind::Changes).await?;
+    offload(move || drop(segment)).await?;
+    Ok((layer, Some((contents, anchor))))
+}
+
+async fn merge(
+    versions: &Versions,
+    writer: LayerWriter,
+    names: &[(LayerId, u64)],
+    images: Images,
+) -> Result<Layer, Error> {
+    let manifest = versions.manifest();
+    let find =
+        |name: &(LayerId, u64)| manifest.layers.iter().find(|it| (it.id, it.fingerprint()) == *name).cloned();
+    let layers: Vec<_> = names.iter().map(find).collect::<Option<_>>().ok_or_else(out_of_step)?;
+    versions.write_merged(writer, &layers, images).await
+}
+
+fn out_of_step() -> Error {
+    Error::Unavailable("the relay has another manifest or memtable than the job is for".into())
+}
