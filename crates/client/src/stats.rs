@@ -8,6 +8,10 @@ use serde::Serialize;
 pub struct Stats {
     /// Requests that were waited for.
     pub round_trips: u64,
+    /// Those of them that a relay answered.
+    pub relayed: u64,
+    /// Reads that were repeated at another server, since a relay was silent.
+    pub repeated_reads: u64,
     /// Bytes sent to servers.
     pub bytes_sent: u64,
     /// Bytes received from them.

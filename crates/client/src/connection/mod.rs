@@ -518,7 +518,15 @@ impl Connection {
     pub fn stats(&self) -> Stats {
         let traffic = self.session.remote.traffic;
         let (bytes_sent, bytes_received) = (traffic.bytes_sent, traffic.bytes_received);
-        Stats { round_trips: traffic.round_trips, bytes_sent, bytes_received, ..self.session.stats }
+        let (relayed, repeated_reads) = (traffic.relayed, traffic.repeated_reads);
+        Stats {
+            round_trips: traffic.round_trips,
+            relayed,
+            repeated_reads,
+            bytes_sent,
+            bytes_received,
+            ..self.session.stats
+        }
     }
 
     /// Whether the owner is new or overloaded, and should be spared what can wait.

@@ -46,6 +46,10 @@ impl Acquaintance {
         }
     }
 
+    pub fn process(&self) -> ProcessId {
+        self.process
+    }
+
     /// What to show the server at an address. Those of the URL come first, since every client shows them, and so most
     /// servers know them by heart.
     pub fn introduction(&self) -> Introduction {

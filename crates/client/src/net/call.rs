@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::frame::Frame;
-use pagefold_protocol::{Request, Response};
+use pagefold_protocol::{Request, Response, transaction};
 
 use super::SLICE;
 use super::link::{Link, Step};
+use super::relays::Via;
 use crate::Error;
 
 /// A request that has been sent. Dropping it discards the response.
@@ -21,6 +22,12 @@ pub struct Call {
     pub is_inquiring: bool,
     /// Shows the heartbeat, for as long as the call lasts, which link its connection is on.
     pub shown_link: Option<Arc<Weak<Link>>>,
+    /// The relay that it was sent to, if it was.
+    pub via: Option<Via>,
+    /// If that is so and it is a read, the request. It is repeated once at most, and `repeat` is that while both are under way.
+    pub read: Option<Box<transaction::Request>>,
+    pub is_repeated: bool,
+    pub repeat: Option<Box<Call>>,
     id: u32,
     database: Option<DatabaseId>,
 }
@@ -45,7 +52,20 @@ impl Call {
         is_replaced: &dyn Fn() -> bool,
     ) -> Result<Self, Error> {
         let (id, sent) = (link.expect(), Instant::now());
-        let mut call = Self { link, length: 0, sent, is_inquiring: false, shown_link: None, id, database };
+        let (length, is_inquiring, shown_link, via, read, is_repeated, repeat) = Default::default();
+        let mut call = Self {
+            link,
+            length,
+            sent,
+            is_inquiring,
+            shown_link,
+            via,
+            read,
+            is_repeated,
+            repeat,
+            id,
+            database,
+        };
         call.length = call
             .link
             .send_unless(id, request, is_replaced)

@@ -15,9 +15,10 @@ use pagefold_protocol::{Handle, Request, transaction};
 
 use super::background;
 use super::confidence::Confidence;
+use super::course::Course;
 use super::link::Link;
 use super::offer::{Offer, Taker};
-use super::route::{Inquiry, Route};
+use super::route::Inquiry;
 use super::{Network, Outcome, Remote};
 use crate::{Error, lock};
 
@@ -47,7 +48,7 @@ struct State {
 }
 
 struct Beating {
-    route: Arc<Route>,
+    course: Arc<Course>,
     beat: Beat,
     /// Whether the next period is to send a message. Short transactions without a reservation never cost one.
     is_due: bool,
@@ -89,7 +90,7 @@ pub struct KeptLock {
 type Message = (Arc<Link>, DatabaseId, Handle, Beat);
 
 impl Heartbeat {
-    pub fn start(&self, handle: Handle, route: &Arc<Route>, beat: Beat) -> io::Result<()> {
+    pub fn start(&self, handle: Handle, course: &Arc<Course>, beat: Beat) -> io::Result<()> {
         let mut state = lock(&self.0);
         if !state.is_running {
             let this = self.clone();
@@ -99,7 +100,7 @@ impl Heartbeat {
         state.connections.insert(
             handle,
             Beating {
-                route: route.clone(),
+                course: course.clone(),
                 beat,
                 is_due: beat == Beat::Renewal,
                 until: None,
@@ -138,15 +139,15 @@ impl Heartbeat {
 
     /// Whether a connection would reclaim a lock from a database's new owner.
     pub fn keeps_lock_in(&self, database: DatabaseId) -> bool {
-        lock(&self.0).connections.values().any(|it| it.route.id == database && it.kept_lock.is_some())
+        lock(&self.0).connections.values().any(|it| it.course.route.id == database && it.kept_lock.is_some())
     }
 
     pub fn keeps_lock(&self, handle: Handle) -> bool {
         lock(&self.0).connections.get(&handle).is_some_and(|it| it.kept_lock.is_some())
     }
 
-    pub fn routes(&self) -> Vec<Arc<Route>> {
-        lock(&self.0).connections.values().map(|it| it.route.clone()).collect()
+    pub fn courses(&self) -> Vec<Arc<Course>> {
+        lock(&self.0).connections.values().map(|it| it.course.clone()).collect()
     }
 
     /// A connection is about to send a commit, which ends its reservation before it is saved.
@@ -163,18 +164,18 @@ impl Heartbeat {
     }
 
     /// Another connection to the database whose lock is on offer to this thread.
-    pub fn offerer(&self, database: DatabaseId, asker: Handle) -> Option<(Handle, Arc<Route>)> {
+    pub fn offerer(&self, database: DatabaseId, asker: Handle) -> Option<(Handle, Arc<Course>)> {
         let taker = Taker::current()?;
         lock(&self.0).connections.iter().find_map(|(&handle, it)| {
-            (handle != asker && it.route.id == database && taker.may_take(it.offer?))
-                .then(|| (handle, it.route.clone()))
+            (handle != asker && it.course.route.id == database && taker.may_take(it.offer?))
+                .then(|| (handle, it.course.clone()))
         })
     }
 
     /// Gives that lock back.
     pub fn take_up_offer(&self, database: DatabaseId, asker: Handle) -> Option<()> {
-        let (holder, route) = self.offerer(database, asker)?;
-        let link = route.current();
+        let (holder, course) = self.offerer(database, asker)?;
+        let link = course.current();
         // The mutex is kept, or the message could come after the holder's commit, and end its next transaction.
         let mut state = lock(&self.0);
         state
@@ -217,14 +218,14 @@ impl Heartbeat {
                     self.start_reclaiming(*handle, it);
                 }
                 if std::mem::replace(&mut it.is_due, true) {
-                    connections.push((*handle, retired, it.route.clone(), it.beat));
+                    connections.push((*handle, retired, it.course.clone(), it.beat));
                 }
             }
             drop(state);
             let mut due: Vec<Message> = connections
                 .into_iter()
-                .filter_map(|(handle, retired, route, beat)| {
-                    Some((retired.or_else(|| route.current())?, route.id, handle, beat))
+                .filter_map(|(handle, retired, course, beat)| {
+                    Some((retired.or_else(|| course.current())?, course.route.id, handle, beat))
                 })
                 .collect();
             due.sort_unstable_by(|one, other| one.0.address.cmp(&other.0.address));
@@ -246,26 +247,26 @@ impl Heartbeat {
         if let Some(kept_lock) = beating.claim()
             && beating.reclaiming.as_ref().is_none_or(JoinHandle::is_finished)
         {
-            let (this, route, kept_lock) = (self.clone(), beating.route.clone(), kept_lock.clone());
-            let show = move || this.reclaim(handle, route, kept_lock);
+            let (this, course, kept_lock) = (self.clone(), beating.course.clone(), kept_lock.clone());
+            let show = move || this.reclaim(handle, course, kept_lock);
             beating.reclaiming = background::spawn(show).ok();
         }
     }
 
     /// Makes one try, since the next period will make another. A lock that is lost fails its commit.
-    fn reclaim(&self, handle: Handle, route: Arc<Route>, kept_lock: KeptLock) {
+    fn reclaim(&self, handle: Handle, course: Arc<Course>, kept_lock: KeptLock) {
         let Some(network) = kept_lock.network.upgrade() else { return };
         let mut deadline = network.deadline();
-        let Ok(link) = route.link(&network, &mut deadline) else { return };
+        let Ok(link) = course.link(&network, &mut deadline) else { return };
         // Each step can take long, and the name of a lock that has been given back may be another's.
         let may_go_on = || {
-            route.current().is_some_and(|current| Arc::ptr_eq(&current, &link))
+            course.current().is_some_and(|current| Arc::ptr_eq(&current, &link))
                 && self.with_confidence(handle, &kept_lock, |_| ()).is_some()
         };
         if !may_go_on() {
             return;
         }
-        let (mut remote, asked) = (Remote::new(network.clone(), route.clone(), handle), Instant::now());
+        let (mut remote, asked) = (Remote::on(network.clone(), course.clone(), handle), Instant::now());
         let unconfirmed = self.with_confidence(handle, &kept_lock, |it| it.unconfirmed(asked));
         let claim = match kept_lock.claim {
             HeldLock::Predicate { .. } => {
@@ -285,7 +286,7 @@ impl Heartbeat {
                 }
             }
             // Its application may be thinking, so that nobody else would ask whether the owner has been replaced.
-            Outcome::Again(_) => while route.inquire(&network, &link, false) == Inquiry::UnderWay {},
+            Outcome::Again(_) => while course.inquire(&network, &link) == Inquiry::UnderWay {},
             // Once a token has expired, its lock is kept only for the sake of rows that are out. The token gets no other.
             Outcome::Failed(Error::Denied(_))
                 if lock(&self.0).connections.get(&handle).is_some_and(|it| it.is_insisted_on)
@@ -338,6 +339,7 @@ mod tests {
     use super::*;
     use crate::Settings;
     use crate::net::Credentials;
+    use crate::net::route::Route;
 
     /// A route that is in use, the server's end of its socket, and the network that keeps that open.
     fn route() -> (Arc<Route>, TcpStream, Arc<Network>) {
@@ -367,7 +369,7 @@ mod tests {
             let candidate = Destination::Candidate(address.clone());
             Arc::new(Route::new(&network, "shop".parse().unwrap(), DatabaseId(id), true, candidate))
         });
-        network.heartbeat.start(Handle(1), &held, Beat::Renewal).unwrap();
+        network.heartbeat.start(Handle(1), &Course::along(held), Beat::Renewal).unwrap();
         let claim = HeldLock::Predicate { unconfirmed: Duration::ZERO };
         let kept_lock = KeptLock { network: Arc::downgrade(&network), claim, description: None };
         network.heartbeat.watch(Handle(1), kept_lock);
@@ -401,8 +403,8 @@ mod tests {
         let long = <Request>::Authenticate(pagefold_protocol::Token("x".repeat(15 << 20)));
         let upload = thread::spawn(move || drop(link.send(frame::ONE_WAY, &long)));
         slow_end.read_exact(&mut [0; 1024]).unwrap();
-        heartbeat.start(Handle(1), &slow, Beat::Renewal).unwrap();
-        heartbeat.start(Handle(2), &sound, Beat::Renewal).unwrap();
+        heartbeat.start(Handle(1), &Course::along(slow), Beat::Renewal).unwrap();
+        heartbeat.start(Handle(2), &Course::along(sound), Beat::Renewal).unwrap();
         let (mut decoder, mut renewals) = (frame::Decoder::default(), 0);
         while renewals < 3 {
             let count = sound_end.read(decoder.space()).unwrap();

@@ -7,8 +7,8 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
-use pagefold_format::{DatabaseId, PageNo, Version};
-use pagefold_protocol::identity::{Comparison, ServerId};
+use pagefold_format::{DatabaseId, Epoch, PageNo, Version};
+use pagefold_protocol::identity::{Comparison, OwnerId, ServerId};
 use pagefold_protocol::transaction::Snapshot;
 
 use super::link::Link;
@@ -31,14 +31,30 @@ pub struct Lineage {
     lost: OnceLock<Version>,
 }
 
+/// Stands for one comparison over one link. A relay's answers count only for as long as that does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Proof(u64);
+
 #[derive(Default)]
 struct State {
     /// The newest commit. Connections that were inherited through `fork` add theirs, until an owner has had them all.
     seen: Vec<Snapshot>,
-    /// The link over which an owner last had those.
-    link: Weak<Link>,
-    /// That owner's server.
-    server: Option<ServerId>,
+    has_inherited: bool,
+    /// The server of the owner that last had those, and its epoch if it has said. All that was seen since is that owner's.
+    owner: Option<(ServerId, Option<Epoch>)>,
+    /// The links that lead to that owner, directly or through a relay.
+    links: Vec<(Weak<Link>, Proof)>,
+    proofs: u64,
+}
+
+impl State {
+    fn proof(&self, link: &Arc<Link>) -> Option<Proof> {
+        self.links.iter().find(|(it, _)| it.as_ptr() == Arc::as_ptr(link)).map(|(_, proof)| *proof)
+    }
+
+    fn is_owner_at(&self, server: ServerId) -> bool {
+        self.owner.is_some_and(|(it, _)| it == server)
+    }
 }
 
 impl Lineage {
@@ -81,11 +97,28 @@ impl Lineage {
     /// What the owner on `link` has to be shown before it is used. `None` if it has been.
     pub(super) fn unproven(&self, link: &Arc<Link>) -> Option<Vec<Snapshot>> {
         let state = lock(&self.state);
-        (state.link.as_ptr() != Arc::as_ptr(link)).then(|| state.seen.clone())
+        state.proof(link).is_none().then(|| state.seen.clone())
     }
 
-    /// Takes that owner's answer, and says whether it may now be used. It may not if more has been seen than it was `shown`.
-    pub(super) fn settle(&self, link: &Arc<Link>, shown: &[Snapshot], comparison: Comparison) -> bool {
+    pub(super) fn proof(&self, link: &Arc<Link>) -> Option<Proof> {
+        lock(&self.state).proof(link)
+    }
+
+    /// Whether it has been, and the owner is on the link's own server.
+    pub(super) fn is_owner_on(&self, link: &Arc<Link>) -> bool {
+        let state = lock(&self.state);
+        state.is_owner_at(link.server()) && state.proof(link).is_some()
+    }
+
+    /// Takes that owner's answer, and says whether the link may now be used. It may not if more has been seen than a new owner
+    /// was `shown`. One that does not say who it is counts as new.
+    pub(super) fn settle(
+        &self,
+        link: &Arc<Link>,
+        shown: &[Snapshot],
+        comparison: Comparison,
+        by: Option<OwnerId>,
+    ) -> bool {
         match comparison {
             Comparison::Continues => {}
             Comparison::Forgotten(version) => {
@@ -98,19 +131,32 @@ impl Lineage {
             }
         }
         let mut state = lock(&self.state);
-        let is_settled = state.seen == shown;
-        if is_settled {
+        let is_known = by.zip(state.owner).is_some_and(|(by, (server, epoch))| {
+            by.server == server && epoch.is_none_or(|it| it == by.epoch) && !state.has_inherited
+        });
+        if !is_known {
+            if state.seen != shown {
+                return false;
+            }
             let seen = shown.iter().copied().max_by_key(|it| it.version).into_iter().collect();
-            *state = State { seen, link: Arc::downgrade(link), server: Some(link.server()) };
+            *state = State { seen, proofs: state.proofs, ..State::default() };
         }
-        is_settled
+        state.owner = Some(by.map_or((link.server(), None), |by| (by.server, Some(by.epoch))));
+        state.links.retain(|(it, _)| it.strong_count() > 0);
+        if state.proof(link).is_none() {
+            state.proofs += 1;
+            let proof = Proof(state.proofs);
+            state.links.push((Arc::downgrade(link), proof));
+        }
+        true
     }
 
     /// Notes the newest commit that an answer tells of, and says whether the answer may be used. One from an earlier owner
-    /// may not, since the present one was not shown what it says.
-    pub(super) fn accept(&self, link: &Link, newest: Option<Snapshot>) -> bool {
+    /// may not, since the present one was not shown what it says. A relay's comes with the proof under which it was asked.
+    pub(super) fn accept(&self, link: &Arc<Link>, relayed: Option<Proof>, newest: Option<Snapshot>) -> bool {
         let mut state = lock(&self.state);
-        if state.server != Some(link.server()) || self.lost.get().is_some() {
+        let is_owners = relayed.map_or(state.is_owner_at(link.server()), |it| state.proof(link) == Some(it));
+        if !is_owners || self.lost.get().is_some() {
             return false;
         }
         match (state.seen.first_mut(), newest) {
@@ -123,10 +169,12 @@ impl Lineage {
 
     /// Notes that the owner on `link` has gone. If another comes there, it has to compare again.
     pub(super) fn doubt(&self, link: &Arc<Link>) {
-        let mut state = lock(&self.state);
-        if state.link.as_ptr() == Arc::as_ptr(link) {
-            state.link = Weak::new();
-        }
+        lock(&self.state).links.retain(|(it, _)| it.as_ptr() != Arc::as_ptr(link));
+    }
+
+    /// The same for a relay, unless its link has been proven again since. Says whether it has not.
+    pub(super) fn withdraw(&self, proof: Proof) -> bool {
+        lock(&self.state).links.extract_if(.., |(_, it)| *it == proof).count() > 0
     }
 
     /// Its like for a forked child, if it is of a history that the database has lost.
@@ -141,7 +189,8 @@ impl Lineage {
         let mut state = lock(&self.state);
         if snapshot != Snapshot::default() && !state.seen.contains(&snapshot) {
             state.seen.push(snapshot);
-            state.link = Weak::new();
+            state.links.clear();
+            state.has_inherited = true;
         }
     }
 }

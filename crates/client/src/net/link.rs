@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
 use pagefold_protocol::identity::{Identity, ServerId};
+use pagefold_protocol::placement::RelayList;
 use pagefold_protocol::stopwatch::Reading;
 use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Request, Response, transaction};
 use serde::Serialize;
@@ -23,6 +24,9 @@ use super::wire::Wire;
 use crate::lock;
 
 const MOST_PENDING_READS: usize = 64;
+
+/// The longest that a read blocks on a link to a relay, so that a silence of a few milliseconds is noticed.
+const SHORT_SLICE: Duration = Duration::from_millis(3);
 
 /// TCP retransmits ever more rarely, so after a partition a new connection is quicker than one that has been silent for this long.
 const RECONNECT_AFTER: Duration = Duration::from_secs(5);
@@ -43,6 +47,8 @@ pub struct Link {
     wire: Wire,
     state: Mutex<State>,
     broken: AtomicBool,
+    /// Whether any list of relays has yet to be taken.
+    has_relay_lists: AtomicBool,
 }
 
 struct State {
@@ -55,6 +61,7 @@ struct State {
     is_denied: bool,
     /// What the server's stopwatch last showed, and a time after that.
     stopwatch: Option<(Reading, Instant)>,
+    relay_lists: BTreeMap<DatabaseId, RelayList>,
     failure: Option<String>,
 }
 
@@ -80,10 +87,11 @@ impl Link {
             health: Health::new(Instant::now()),
             is_denied: false,
             stopwatch: None,
+            relay_lists: BTreeMap::new(),
             failure: None,
         };
-        let (state, broken) = (Mutex::new(state), AtomicBool::new(false));
-        Self { address: address.into(), version, identity, token, wire, state, broken }
+        let (state, (broken, has_relay_lists)) = (Mutex::new(state), Default::default());
+        Self { address: address.into(), version, identity, token, wire, state, broken, has_relay_lists }
     }
 
     pub fn is_broken(&self) -> bool {
@@ -103,6 +111,30 @@ impl Link {
     /// The least that the server's stopwatch shows now, if it has told of one.
     pub fn stopwatch(&self) -> Option<Reading> {
         lock(&self.state).stopwatch.map(|(reading, heard)| reading.after(heard.elapsed()))
+    }
+
+    /// The latest list of a database's relays that has come since the last call.
+    pub fn take_relays(&self, database: DatabaseId) -> Option<RelayList> {
+        self.has_relay_lists.load(Ordering::Relaxed).then_some(())?;
+        let lists = &mut lock(&self.state).relay_lists;
+        let list = lists.remove(&database);
+        self.has_relay_lists.store(!lists.is_empty(), Ordering::Relaxed);
+        list
+    }
+
+    /// Has a wait end within a few milliseconds of its time.
+    pub fn wake_often(&self) {
+        self.wire.set_slice(SHORT_SLICE);
+    }
+
+    /// How many requests are under way.
+    pub fn calls(&self) -> usize {
+        lock(&self.state).calls.len()
+    }
+
+    /// When the server last said anything.
+    pub fn heard(&self) -> Instant {
+        lock(&self.state).health.heard
     }
 
     /// Whether it leads to the server with this address, be that the one that was dialled or the one that it advertises.
@@ -342,6 +374,10 @@ impl Link {
 
     fn deliver(&self, decoder: &mut Decoder) -> Result<(), FrameError> {
         while let Some(frame) = decoder.frame::<Response>()? {
+            if let (frame::ONE_WAY, Ok(Answer::Relays(database, list))) = (frame.id, &frame.message) {
+                lock(&self.state).relay_lists.insert(*database, list.clone());
+                self.has_relay_lists.store(true, Ordering::Relaxed);
+            }
             let sleeper = lock(&self.state).put(frame);
             if let Some(thread) = sleeper {
                 thread.unpark();

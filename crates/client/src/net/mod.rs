@@ -1,7 +1,8 @@
 //! Getting a message to a database's owner, wherever that is now.
 //!
 //! A [`Remote`] is one connection's line to its database. It follows a `Route`, which the process shares,
-//! to a `Link`, the process's one socket to that server.
+//! to a `Link`, the process's one socket to that server. If the database has `relays`, the connection's `Course` leads through
+//! one of those instead.
 //!
 //! What a process sends while it waits does not grow with its threads. A link has one probe (`health`), a server one dial
 //! (`dial`), a database one search (`route`), and repeats take turns (`outage`, `gate`). None of these has a thread: whoever
@@ -14,6 +15,7 @@ mod baton;
 mod call;
 mod confidence;
 mod contact;
+mod course;
 mod credentials;
 mod crowd;
 mod deadline;
@@ -34,7 +36,10 @@ mod pace;
 mod pins;
 mod pool;
 mod question;
+mod relay;
+mod relays;
 mod remote;
+mod repeats;
 mod resolver;
 mod route;
 mod servers;

@@ -90,7 +90,7 @@ impl Names {
         network.learn(directions.others);
         // Connections that are open go on sharing what the process has learned of the database.
         let known = self.known(name).filter(|it| (it.id, it.writable) == (database, writable));
-        let route = known.filter(|it| it.current().is_some()).unwrap_or_else(|| {
+        let route = known.filter(|it| it.any_link().is_some()).unwrap_or_else(|| {
             Arc::new(Route::new(network, name.clone(), database, writable, directions.destination))
         });
         lock(&self.routes).insert(name.clone(), route.clone());

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster};
-use pagefold_protocol::identity::{Identity, Introduction};
+use pagefold_protocol::identity::{Identity, Introduction, ProcessId};
 use pagefold_protocol::{Answer, Change, Handle, Name, Refusal, Request, Response, recovery};
 
 use super::acquaintance::{Acquaintance, Admission};
@@ -193,7 +193,7 @@ impl Network {
         };
         let routes = self.names.routes(ROUTES_LOOKED_AT);
         let mut well = routes.iter().filter(|it| !it.gate.is_narrow() && !it.outages[0].is_on());
-        well.any(|route| route.stuck().is_none() && route.current().is_some_and(is_in_use))
+        well.any(|route| route.stuck().is_none() && route.any_link().is_some_and(is_in_use))
     }
 
     pub(super) fn server_for(&self, name: &Name) -> Option<String> {
@@ -273,6 +273,10 @@ impl Network {
                 self.names.forget_all();
             }
         }
+    }
+
+    pub(super) fn process(&self) -> ProcessId {
+        lock(&self.acquaintance).process()
     }
 
     pub(super) fn introduction(&self) -> Introduction {

@@ -16,9 +16,10 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Version};
-use pagefold_protocol::{Handle, transaction};
+use pagefold_protocol::{Handle, Request, transaction};
 
 use super::background;
+use super::course::Course;
 use super::route::Route;
 use super::{Network, Remote};
 use crate::lock;
@@ -40,7 +41,7 @@ struct State {
 }
 
 struct OpenSnapshot {
-    route: Arc<Route>,
+    course: Arc<Course>,
     snapshot: Version,
     /// Whether it has lasted through one round, on any snapshot. Short transactions never cost a message.
     old: bool,
@@ -53,7 +54,7 @@ struct OpenSnapshot {
 struct Renewal {
     connection: Handle,
     pin: Handle,
-    route: Arc<Route>,
+    course: Arc<Course>,
     snapshot: Version,
 }
 
@@ -73,10 +74,10 @@ impl OpenSnapshots {
     /// Notes a connection's open snapshot, or moves it to another snapshot.
     ///
     /// It keeps its age when it is set again, or a busy connection would never come due.
-    pub fn set(&self, connection: Handle, route: &Arc<Route>, snapshot: Version) {
-        let mut state = lock(&self.state);
+    pub fn set(&self, connection: Handle, course: &Arc<Course>, snapshot: Version) {
+        let (mut state, route) = (lock(&self.state), &course.route);
         let (old, pin) = state.open.get(&connection).map_or((false, None), |entry| (entry.old, entry.pin));
-        state.open.insert(connection, OpenSnapshot { route: route.clone(), snapshot, old, pin });
+        state.open.insert(connection, OpenSnapshot { course: course.clone(), snapshot, old, pin });
         state.unsettled.entry(route.id).and_modify(|it| it.1 = true).or_insert_with(|| (route.clone(), true));
         if !state.running {
             let network = self.network.clone();
@@ -89,8 +90,8 @@ impl OpenSnapshots {
         lock(&self.state).open.remove(&connection)?.pin
     }
 
-    pub fn routes(&self) -> Vec<Arc<Route>> {
-        lock(&self.state).open.values().map(|it| it.route.clone()).collect()
+    pub fn courses(&self) -> Vec<Arc<Course>> {
+        lock(&self.state).open.values().map(|it| it.course.clone()).collect()
     }
 
     /// What each owner is to be told, or `None` if there is nothing left to look after and the thread should end.
@@ -102,8 +103,8 @@ impl OpenSnapshots {
             if std::mem::replace(&mut entry.old, true) {
                 let pin = *entry.pin.get_or_insert_with(|| network.handle());
                 let renewal =
-                    Renewal { connection, pin, route: entry.route.clone(), snapshot: entry.snapshot };
-                due.entry(entry.route.id).or_default().renewals.push(renewal);
+                    Renewal { connection, pin, course: entry.course.clone(), snapshot: entry.snapshot };
+                due.entry(entry.course.route.id).or_default().renewals.push(renewal);
             }
         }
         for (database, (route, _)) in state.unsettled.extract_if(|_, (_, was_used)| !std::mem::take(was_used))
@@ -147,11 +148,14 @@ impl Round {
     fn send(self, network: &Arc<Network>) {
         // A renewal that came after the end would keep the snapshot for nobody.
         for renewal in self.renewals.into_iter().filter(|it| network.open_snapshots.is_wanted(it)) {
-            Remote::renew(network.clone(), renewal.route, renewal.pin, renewal.snapshot);
+            Remote::renew(network.clone(), renewal.course, renewal.pin, renewal.snapshot);
         }
         if let Some(route) = self.settled {
-            Remote::new(network.clone(), route, Handle::PROCESS)
-                .tell(&transaction::Request::End { blamed: None });
+            let end =
+                Request::Transaction(route.id, Handle::PROCESS, transaction::Request::End { blamed: None });
+            for link in route.relays.links().into_iter().chain(route.current()) {
+                link.tell_all([end.clone()].into_iter());
+            }
         }
     }
 }

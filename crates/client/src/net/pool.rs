@@ -90,9 +90,9 @@ fn close_idle_links(count: usize) -> bool {
     let networks: Vec<_> = known.iter().filter(|it| it.0 == pid).filter_map(|it| it.1.upgrade()).collect();
     let mut idle = Vec::new();
     for network in &networks {
-        let routes = [network.open_snapshots.routes(), network.heartbeat.routes()].concat();
+        let courses = [network.open_snapshots.courses(), network.heartbeat.courses()].concat();
         let used: HashSet<_> =
-            routes.iter().filter_map(|it| it.current()).map(|it| Arc::as_ptr(&it)).collect();
+            courses.iter().filter_map(|it| it.current()).map(|it| Arc::as_ptr(&it)).collect();
         let links = lock(&network.pool).links().into_iter().filter(|it| !used.contains(&Arc::as_ptr(it)));
         idle.extend(links.filter_map(|link| Some((link.idle_since()?, link))));
     }

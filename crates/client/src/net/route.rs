@@ -18,6 +18,7 @@ use super::gate::Gate;
 use super::link::Link;
 use super::outage::{Outage, Try};
 use super::question::Question;
+use super::relays::Relays;
 use super::slow::PartialOutage;
 use super::{Deadline, LEFT_AFTER, Lineage, Network, SLICE};
 use crate::{Error, lock};
@@ -38,6 +39,7 @@ pub struct Route {
     /// That of the store from which the owner reads the pages that it lacks.
     pub read_outage: Arc<PartialOutage>,
     pub gate: Arc<Gate>,
+    pub relays: Arc<Relays>,
     /// The request that shows a new owner what the process has seen.
     pub comparison: Baton<Option<(Call, Vec<Snapshot>)>>,
     step: Mutex<Step>,
@@ -113,6 +115,7 @@ impl Route {
         Self {
             name,
             id,
+            relays: Relays::new(lineage.clone()),
             lineage,
             writable,
             outages,
@@ -136,12 +139,18 @@ impl Route {
         }
     }
 
+    /// The same, or else to a relay that is ready.
+    pub fn any_link(&self) -> Option<Arc<Link>> {
+        self.relays.ready_besides(None).map(|way| way.link).or_else(|| self.current())
+    }
+
     /// Why the database or its group is stuck, if it is.
     pub fn stuck(&self) -> Option<String> {
         self.outages.iter().find_map(|outage| outage.stuck())
     }
 
     /// The link to the owner.
+    #[cfg(test)]
     pub fn link(&self, network: &Network, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
         loop {
             if let Poll::Ready(link) = self.poll_link(network, deadline) {

@@ -2,6 +2,7 @@
 
 mod outcome;
 mod receiving;
+mod relayed;
 mod reservation;
 mod sending;
 
@@ -17,6 +18,7 @@ use pagefold_protocol::{Answer, Change, Handle, Name, ProtocolVersion, Request, 
 pub use self::outcome::{Outcome, Retry};
 use self::reservation::Reservation;
 use super::call::Call;
+use super::course::Course;
 use super::gate::{Cause, Place};
 use super::link::Link;
 use super::names::WhileStuck;
@@ -29,6 +31,8 @@ use crate::Error;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
     pub round_trips: u64,
+    pub relayed: u64,
+    pub repeated_reads: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
 }
@@ -50,6 +54,9 @@ pub struct Remote {
     pub was_abandoned: bool,
     network: Arc<Network>,
     route: Arc<Route>,
+    course: Arc<Course>,
+    /// Whether a relay has refused the request in hand, which the owner may yet grant.
+    shuns_relays: bool,
     handle: Handle,
     /// The version that the open transaction reads.
     snapshot: Option<Version>,
@@ -74,12 +81,18 @@ type Meanwhile<'a> = &'a mut dyn FnMut(&mut Remote, &Deadline) -> Result<(), Err
 const STUCK_READS: &str = "its owner cannot read the pages that it lacks";
 impl Remote {
     pub(super) fn new(network: Arc<Network>, route: Arc<Route>, handle: Handle) -> Self {
+        Self::on(network, Course::along(route), handle)
+    }
+
+    pub(super) fn on(network: Arc<Network>, course: Arc<Course>, handle: Handle) -> Self {
         Self {
             traffic: Traffic::default(),
             note: None,
             was_abandoned: false,
             network,
-            route,
+            route: course.route.clone(),
+            course,
+            shuns_relays: false,
             handle,
             snapshot: None,
             located_amid: None,
@@ -147,6 +160,7 @@ impl Remote {
         self.traffic.round_trips += 1;
         (self.route, _) =
             self.network.names.look_up(&self.network, &self.route.name, (true, false), while_stuck)?;
+        self.course = Course::along(self.route.clone());
         Ok(())
     }
 
@@ -188,7 +202,7 @@ impl Remote {
 
     /// What the owner understands. Until it is found, this assumes the least.
     pub fn version(&self) -> ProtocolVersion {
-        self.route.current().map_or(ProtocolVersion::OLDEST, |link| link.version)
+        self.course.current().map_or(ProtocolVersion::OLDEST, |link| link.version)
     }
 
     /// Sends a request that is safe to repeat until it is answered.
@@ -297,8 +311,9 @@ impl Remote {
 
     /// Whether the process uses a database that a hindrance does not touch.
     pub fn has_work_beyond(&self, hindrance: &Hindrance) -> bool {
-        self.network
-            .has_work_beyond(self.route.current().filter(|_| matches!(hindrance, Hindrance::Overload { .. })))
+        self.network.has_work_beyond(
+            self.course.current().filter(|_| matches!(hindrance, Hindrance::Overload { .. })),
+        )
     }
 
     fn wrap<'a>(&self, request: &'a transaction::Request) -> Request<&'a transaction::Request> {
@@ -311,7 +326,7 @@ impl Remote {
     /// Finds out whether the owner has closed the link, or is about to. A commit that was sent over it would have an unknown
     /// outcome.
     pub fn notice_hang_up(&self) {
-        if let Some(link) = self.route.current() {
+        if let Some(link) = self.course.current() {
             link.read_pending();
             link.retire_if_denied();
         }
@@ -334,7 +349,7 @@ impl Remote {
 
     fn tell_as(&mut self, handle: Handle, request: &transaction::Request) {
         let request = Request::Transaction(self.route.id, handle, request);
-        if let Some(link) = self.route.current()
+        if let Some(link) = self.course.current()
             && request.oldest_server() <= link.version
         {
             self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
@@ -366,18 +381,18 @@ impl Remote {
     pub fn pin_snapshot(&mut self, snapshot: Option<Version>) {
         self.snapshot = snapshot;
         if let Some(snapshot) = snapshot {
-            self.network.open_snapshots.set(self.handle, &self.route, snapshot);
+            self.network.open_snapshots.set(self.handle, &self.course, snapshot);
         } else if let Some(pin) = self.network.open_snapshots.end(self.handle) {
             self.tell_as(pin, &transaction::Request::End { blamed: None });
         }
     }
 
     /// Pins a snapshot at the owner once more, for a [`Remote::pin_snapshot`].
-    pub(super) fn renew(network: Arc<Network>, route: Arc<Route>, handle: Handle, snapshot: Version) {
+    pub(super) fn renew(network: Arc<Network>, course: Arc<Course>, handle: Handle, snapshot: Version) {
         // The database's other pins wait behind this one, and the next round will try again.
         let (request, mut deadline) =
-            (Request::Pin(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
-        let mut remote = Self::new(network, route, handle);
+            (Request::Pin(course.route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
+        let mut remote = Self::on(network, course, handle);
         loop {
             let call = remote.send_any(&request, &mut deadline);
             let waited = match remote.finish(call, &mut deadline) {
@@ -565,7 +580,7 @@ mod tests {
         let mut remote = line_to(&welcome());
         let doubt = |remote: &Remote| {
             let forgotten = pagefold_protocol::identity::Comparison::Forgotten(Version(5));
-            remote.lineage().settle(&link_of(remote), &[], forgotten)
+            remote.lineage().settle(&link_of(remote), &[], forgotten, None)
         };
         let sends =
             |remote: &mut Remote, request| remote.send(&request, &mut remote.network.deadline()).is_ok();

@@ -1,6 +1,5 @@
 //! Waiting for a response, and what the process learns from it, or from its absence.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_protocol::{Answer, Crowding, Refusal, Response};
@@ -18,6 +17,9 @@ const LONGEST_ABSENCE: Duration = Duration::from_secs(2);
 
 impl Remote {
     pub(super) fn wait_any(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome<Answer>> {
+        if call.via.is_some() {
+            return self.wait_for_relay(call, slice);
+        }
         let progress = match call.is_inquiring {
             true => Progress::Suspect(self.route.outages[0].reason().unwrap_or_else(|| call.overdue())),
             false => call.wait(slice),
@@ -25,7 +27,7 @@ impl Remote {
         let outcome = match progress {
             Progress::Responded(frame) => {
                 self.traffic.bytes_received += frame.length as u64;
-                self.take_response(frame.message, &call.link)
+                self.take_response(frame.message, call)
             }
             Progress::Waiting => return None,
             Progress::Broken(reason) => Outcome::Lost(reason),
@@ -45,23 +47,33 @@ impl Remote {
                 Outcome::Lost(reason)
             }
         };
-        self.has_met_outage = false;
-        if let Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) = &outcome {
-            self.has_met_outage = true;
-            self.route.outages.iter().for_each(|outage| outage.note_failure(Try::Request, reason));
-        }
+        self.note_outcome(&outcome);
         Some(outcome)
     }
 
-    fn take_response(&mut self, response: Response, link: &Arc<Link>) -> Outcome<Answer> {
+    pub(super) fn note_outcome(&mut self, outcome: &Outcome<Answer>) {
+        self.has_met_outage = false;
+        if let Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) = outcome {
+            self.has_met_outage = true;
+            self.route.outages.iter().for_each(|outage| outage.note_failure(Try::Request, reason));
+        }
+    }
+
+    pub(super) fn take_response(&mut self, response: Response, call: &Call) -> Outcome<Answer> {
+        let (link, proof) = (&call.link, call.via.as_ref().map(|it| it.proof));
+        if let Some(list) = link.take_relays(self.route.id) {
+            self.route.relays.hear(list, self.network.process());
+        }
         if matches!(response, Ok(_) | Err(Refusal::Crowded(..))) {
             self.slow_read.take().into_iter().for_each(SlowRequest::note_answer);
         }
         match response {
-            Ok(Answer::Transaction(answer)) if !self.lineage().accept(link, answer.snapshot()) => {
+            Ok(Answer::Transaction(answer)) if !self.lineage().accept(link, proof, answer.snapshot()) => {
                 Outcome::Lost(Refusal::NotOwner.to_string())
             }
             Ok(answer) => {
+                self.traffic.relayed += u64::from(proof.is_some());
+                self.shuns_relays &= !matches!(answer, Answer::Transaction(_) | Answer::Done);
                 // An owner that has lost its store can still give pages, but no snapshot.
                 if self.has_met_outage
                     || matches!(&answer, Answer::Transaction(it) if it.snapshot().is_some())
@@ -106,6 +118,7 @@ impl Remote {
                 Outcome::Again(Retry::Outage(reason))
             }
             Err(refusal) => {
+                self.shuns_relays = false;
                 if refusal == Refusal::NoDatabase {
                     self.network.names.forget(&self.route);
                 }

@@ -41,7 +41,7 @@ impl Remote {
 
     /// Keeps the connection's reservation in the background, from now until it is told to stop.
     pub fn keep_alive(&mut self) -> Result<(), Error> {
-        self.network.heartbeat.start(self.handle, &self.route, Beat::Renewal).map_err(|error| {
+        self.network.heartbeat.start(self.handle, &self.course, Beat::Renewal).map_err(|error| {
             Error::Unavailable(format!("the thread that would keep a lock could not be started: {error}"))
         })?;
         (self.reservation, self.claim) = (Reservation::KeptAlive, None);
@@ -141,7 +141,7 @@ impl Remote {
     /// Until the same, tells the owner that the process is alive. If that fails, it is only taken for a frozen one.
     pub fn start_heartbeat(&mut self) {
         if self.reservation == Reservation::None
-            && self.network.heartbeat.start(self.handle, &self.route, Beat::Alive).is_ok()
+            && self.network.heartbeat.start(self.handle, &self.course, Beat::Alive).is_ok()
         {
             self.reservation = Reservation::OnlyHeartbeat;
         }
@@ -150,7 +150,7 @@ impl Remote {
     /// Until the same, keeps what a large transaction has locked, over any link and through a move.
     pub fn keep_protection(&mut self) {
         if matches!(self.reservation, Reservation::None | Reservation::OnlyHeartbeat)
-            && self.network.heartbeat.start(self.handle, &self.route, Beat::Alive).is_ok()
+            && self.network.heartbeat.start(self.handle, &self.course, Beat::Alive).is_ok()
         {
             self.network.heartbeat.claim_protection(self.handle, Arc::downgrade(&self.network));
             self.reservation = Reservation::Protection;

@@ -8,13 +8,16 @@ use std::thread::JoinHandle;
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::identity::Comparison;
 use pagefold_protocol::stopwatch::Reading;
-use pagefold_protocol::{Answer, At, Request, frame, transaction};
+use pagefold_protocol::{Answer, At, ProtocolVersion, Request, frame, transaction};
 
+use super::relayed::is_read;
 use super::{Outcome, Remote};
 use crate::Error;
 use crate::net::call::Call;
 use crate::net::link::Link;
 use crate::net::outage::Try;
+use crate::net::relay::Condition;
+use crate::net::relays::Way;
 use crate::net::route::Inquiry;
 use crate::net::{Deadline, SLICE, background};
 
@@ -41,16 +44,35 @@ impl Remote {
         if begins || matches!(request, Request::Manage(..) | Request::Counted(..)) {
             self.network.follow_token_file();
         }
-        let link = ready!(match request {
+        let read = match request {
+            Request::Transaction(.., step) if is_read(step) && self.claim.is_none() => Some(*step),
+            _ => None,
+        };
+        match request {
+            Request::Transaction(.., transaction::Request::Resolve { .. }) => {}
+            // A relay would only pass that on.
+            Request::Transaction(.., transaction::Request::Begin { at, .. }) if *at != At::Latest => {
+                self.course.turn_to_owner();
+            }
+            _ if begins && self.claim.is_none() => self.course.reconsider(),
+            _ => {}
+        }
+        if self.shuns_relays && (begins || read.is_none()) {
+            self.course.turn_to_owner();
+        }
+        let way = ready!(match request {
             // A commit's id means the same in every history.
-            Request::Transaction(.., transaction::Request::Resolve { .. }) => self.link_with_claim(deadline),
-            Request::Manage(_, Manage::Inquire(_)) => self.link_for_snapshot(deadline),
+            Request::Transaction(.., transaction::Request::Resolve { .. }) => self.way_with_claim(deadline),
+            Request::Manage(_, Manage::Inquire(_)) => self.way_for_snapshot(Self::way_to_owner, deadline),
             // It rests on nothing that has been seen, and may be for a database that can't be opened.
-            Request::Manage(..) | Request::Counted(..) => self.route.poll_link(&self.network, deadline),
-            _ => self.link_for_snapshot(deadline),
+            Request::Manage(..) | Request::Counted(..) => {
+                self.route.poll_link(&self.network, deadline).map_ok(Way::direct)
+            }
+            _ if read.is_some() && !begins => self.way_for_snapshot(Self::way_for_read, deadline),
+            _ => self.way_for_snapshot(Self::way_with_claim, deadline),
         })?;
-        if request.oldest_server() > link.version {
-            return Poll::Ready(Err(Error::refused(link.too_old(), &self.route.name)));
+        if request.oldest_server() > way.link.version {
+            return Poll::Ready(Err(Error::refused(way.link.too_old(), &self.route.name)));
         }
         if self.snapshot.is_none()
             && let Request::Transaction(.., transaction::Request::Begin { at, .. }) = request
@@ -62,16 +84,19 @@ impl Remote {
             ready!(self.pass_gate(deadline));
         }
         if self.has_met_outage || begins && self.route.outages[0].stuck().is_some() {
-            ready!(self.await_turn(&link, deadline))?;
+            ready!(self.await_turn(&way, deadline))?;
         }
-        Poll::Ready(self.send_over(link, request))
+        let read = read.filter(|_| way.via.is_some()).map(|it| Box::new(it.clone()));
+        let mut call = self.send_over(way, request)?;
+        call.read = read;
+        Poll::Ready(Ok(call))
     }
 
     /// Finds the owner, and says what its stopwatch shows at least.
     pub fn stopwatch(&mut self, deadline: &mut Deadline) -> Result<Option<Reading>, Error> {
         loop {
-            if let Poll::Ready(link) = self.link_for_snapshot(deadline) {
-                return link.map(|link| link.stopwatch());
+            if let Poll::Ready(way) = self.way_for_snapshot(Self::way_with_claim, deadline) {
+                return way.map(|way| way.link.stopwatch());
             }
         }
     }
@@ -101,10 +126,10 @@ impl Remote {
     }
 
     /// In an outage only one of the threads tries again at a time, and that one first sees whether the owner can be replaced.
-    fn await_turn(&mut self, link: &Arc<Link>, deadline: &mut Deadline) -> Poll<Result<(), Error>> {
+    fn await_turn(&mut self, way: &Way, deadline: &mut Deadline) -> Poll<Result<(), Error>> {
         let [own, group] = &self.route.outages;
         // Nobody else can do a holder's work for it.
-        if self.route.inquire(&self.network, link, false) == Inquiry::Over
+        if (way.via.is_some() || self.route.inquire(&self.network, &way.link, false) == Inquiry::Over)
             && (self.network.heartbeat.keeps_lock(self.handle)
                 || own.await_turn(Try::Request) && (!self.has_met_outage || group.await_turn(Try::Request)))
         {
@@ -116,12 +141,13 @@ impl Remote {
 
     fn send_over(
         &mut self,
-        link: Arc<Link>,
+        Way { link, via }: Way,
         request: &Request<&transaction::Request>,
     ) -> Result<Call, Error> {
         // On another thread, since this one has the link's lock, and asking takes that of another link.
         let inquiry = Cell::new(None::<JoinHandle<bool>>);
         let is_replaced = || match inquiry.take() {
+            _ if via.is_some() => self.route.relays.ready_besides(Some(&link)).is_some(),
             Some(thread) if thread.is_finished() => thread.join().unwrap_or(false),
             running => {
                 let (route, network, link) = (self.route.clone(), self.network.clone(), link.clone());
@@ -137,40 +163,65 @@ impl Remote {
         };
         let shown_link = self.show_link_to_heartbeat(&link);
         let mut call = Call::send(link.clone(), Some(self.route.id), request, &is_replaced)?;
-        call.shown_link = shown_link;
+        (call.shown_link, call.via) = (shown_link, via);
         self.traffic.round_trips += 1;
         self.traffic.bytes_sent += call.length as u64;
         Ok(call)
     }
 
-    /// As [`Remote::link_with_claim`], unless the open transaction may be of another history than the owner's.
-    fn link_for_snapshot(&mut self, deadline: &mut Deadline) -> Poll<Result<Arc<Link>, Error>> {
-        let link = ready!(self.link_with_claim(deadline))?;
+    /// The way that `find` gives, unless the open transaction may be of another history than the owner's.
+    fn way_for_snapshot(
+        &mut self,
+        find: fn(&mut Self, &mut Deadline) -> Poll<Result<Way, Error>>,
+        deadline: &mut Deadline,
+    ) -> Poll<Result<Way, Error>> {
+        let way = ready!(find(self, deadline))?;
         Poll::Ready(
             self.snapshot
                 .map_or(Ok(()), |snapshot| self.lineage().check_snapshot(snapshot, self.located_amid))
-                .map(|()| link),
+                .map(|()| way),
         )
     }
 
-    /// As [`Remote::proven_link`]. Over a new link the reservation is reclaimed first, or the request would wait for it.
-    fn link_with_claim(&mut self, deadline: &mut Deadline) -> Poll<Result<Arc<Link>, Error>> {
-        let link = ready!(self.proven_link(deadline))?;
+    /// The connection's own way, unless that is through a relay which is slow. A read does not change its course.
+    fn way_for_read(&mut self, deadline: &mut Deadline) -> Poll<Result<Way, Error>> {
+        if self.shuns_relays {
+            return self.way_to_owner(deadline);
+        }
+        let own = ready!(self.way_with_claim(deadline))?;
+        let is_slow = own.via.as_ref().is_some_and(|it| it.relay.condition() != Condition::Well);
+        Poll::Ready(Ok(is_slow.then(|| self.route.relays.ready_besides(None)).flatten().unwrap_or(own)))
+    }
+
+    /// The connection's own way. Over a new link the reservation is reclaimed first, or the request would wait for it.
+    fn way_with_claim(&mut self, deadline: &mut Deadline) -> Poll<Result<Way, Error>> {
+        self.lineage().check()?;
+        let way = match ready!(self.course.poll_relay(&self.network, deadline))? {
+            Some(way) => way,
+            None => ready!(self.way_to_owner(deadline))?,
+        };
         if let Some((claim, last)) = &mut self.claim
-            && !std::mem::replace(last, Arc::downgrade(&link)).ptr_eq(last)
+            && !std::mem::replace(last, Arc::downgrade(&way.link)).ptr_eq(last)
         {
             let request = transaction::Request::Reclaim(*claim);
             self.tell(&request);
         }
-        Poll::Ready(Ok(link))
+        Poll::Ready(Ok(way))
     }
 
     /// The link to the owner, once that has shown that it has what this process has seen of the database.
-    fn proven_link(&mut self, deadline: &mut Deadline) -> Poll<Result<Arc<Link>, Error>> {
+    fn way_to_owner(&mut self, deadline: &mut Deadline) -> Poll<Result<Way, Error>> {
         self.lineage().check()?;
         let link = ready!(self.route.poll_link(&self.network, deadline))?;
-        if self.lineage().unproven(&link).is_none() || self.compare(&link, deadline)? {
-            return Poll::Ready(Ok(link));
+        if self.lineage().is_owner_on(&link) {
+            return Poll::Ready(Ok(Way::direct(link)));
+        } else if self.compare(&link, deadline)? {
+            if self.lineage().is_owner_on(&link) {
+                return Poll::Ready(Ok(Way::direct(link)));
+            }
+            // That server was the owner, and is a relay now. Or it is the owner once more, and has yet to say so.
+            self.lineage().doubt(&link);
+            self.route.disown(&link);
         }
         self.route.outages[0].note_waiting();
         deadline.check(|| format!("{} is slow to answer", link.address))?;
@@ -185,18 +236,22 @@ impl Remote {
         let (mut call, seen) = match under_way.take().filter(|(call, _)| Arc::ptr_eq(&call.link, link)) {
             Some(under_way) => under_way,
             None => {
-                let request = Request::Compare(route.id, seen.clone());
-                if seen.is_empty() {
+                // While relays go on answering, only an owner that says who it is can be found to be theirs.
+                let is_named = route.relays.has_any() && link.version >= ProtocolVersion::V7;
+                let request =
+                    if is_named { Request::CompareVia } else { Request::Compare }(route.id, seen.clone());
+                if seen.is_empty() && !is_named {
                     // Every history has that much, so there is no answer to wait for.
                     let sent = link.send(frame::ONE_WAY, &request);
                     (self.traffic.bytes_sent, under_way.has_news) =
                         (self.traffic.bytes_sent + sent.unwrap_or(0) as u64, true);
-                    return Ok(route.lineage.settle(link, &seen, Comparison::Continues));
+                    return Ok(route.lineage.settle(link, &seen, Comparison::Continues, None));
                 }
-                if self.has_met_outage && self.await_turn(link, deadline)?.is_pending() {
+                let way = Way::direct(link.clone());
+                if self.has_met_outage && self.await_turn(&way, deadline)?.is_pending() {
                     return Ok(false);
                 }
-                (self.send_over(link.clone(), &request)?, seen)
+                (self.send_over(way, &request)?, seen)
             }
         };
         let Some(outcome) = self.wait_any(&mut call, SLICE) else {
@@ -206,7 +261,10 @@ impl Remote {
         under_way.has_news = true;
         match outcome {
             Outcome::Answered(Answer::Compared(comparison)) => {
-                return Ok(route.lineage.settle(link, &seen, comparison));
+                return Ok(route.lineage.settle(link, &seen, comparison, None));
+            }
+            Outcome::Answered(Answer::ComparedBy(comparison, owner)) => {
+                return Ok(route.lineage.settle(link, &seen, comparison, Some(owner)));
             }
             Outcome::Answered(_) => Err(Error::unexpected_answer()),
             Outcome::Again(retry) => retry.wait(deadline),

@@ -1,0 +1,96 @@
+//! Where one connection's requests go: to its database's owner, or through one relay.
+//!
+//! The owner knows a writer by its link, so a transaction keeps its course unless that fails. To change it is like a reset of the
+//! link. The threads that keep the connection's lock and its snapshot share it.
+
+use std::sync::{Arc, Mutex};
+use std::task::{Poll, ready};
+
+use super::link::Link;
+use super::relay::Relay;
+use super::relays::Way;
+use super::route::{Inquiry, Route};
+use super::{Deadline, Network};
+use crate::{Error, lock};
+
+pub struct Course {
+    pub route: Arc<Route>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    relay: Option<Arc<Relay>>,
+    /// Whether the next request may take another.
+    is_open: bool,
+}
+
+impl Course {
+    /// One that leads to the owner, until a transaction begins.
+    pub fn along(route: Arc<Route>) -> Arc<Self> {
+        Arc::new(Self { route, state: Mutex::default() })
+    }
+
+    /// Its link, if there is one already.
+    pub fn current(&self) -> Option<Arc<Link>> {
+        match &lock(&self.state).relay {
+            Some(relay) => relay.link(),
+            None => self.route.current(),
+        }
+    }
+
+    /// Has the next request go wherever is best by then.
+    pub fn reconsider(&self) {
+        lock(&self.state).is_open = true;
+    }
+
+    /// Has the rest of the transaction go to the owner.
+    pub fn turn_to_owner(&self) {
+        *lock(&self.state) = State::default();
+    }
+
+    /// The way through its relay, or `None` if it leads to the owner. It waits only a moment.
+    pub fn poll_relay(
+        &self,
+        network: &Arc<Network>,
+        deadline: &mut Deadline,
+    ) -> Poll<Result<Option<Way>, Error>> {
+        let (mut state, Route { relays, outages, .. }) = (lock(&self.state), &*self.route);
+        let kept = state.relay.as_ref().map_or(Some(None), |relay| relays.way_through(relay).map(Some));
+        if let Some(way) = kept.filter(|_| !state.is_open) {
+            return Poll::Ready(Ok(way));
+        }
+        let choice = relays.choose(network, state.relay.as_ref());
+        // A new owner waits only so long for the holder of a lock.
+        if choice.is_pending() && !network.heartbeat.keeps_lock_in(self.route.id) {
+            drop(state);
+            relays.await_news();
+            outages[0].note_waiting();
+            deadline.check(|| "the database's relays do not hear from its owner".into())?;
+            return Poll::Pending;
+        }
+        let way = if let Poll::Ready(way) = choice { way } else { None };
+        let relay = way.as_ref().and_then(|way| Some(way.via.as_ref()?.relay.clone()));
+        *state = State { relay, is_open: false };
+        Poll::Ready(Ok(way))
+    }
+
+    /// Its link.
+    pub fn link(&self, network: &Arc<Network>, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
+        let mut poll = || match ready!(self.poll_relay(network, deadline))? {
+            Some(way) => Poll::Ready(Ok(way.link)),
+            None => self.route.poll_link(network, deadline),
+        };
+        loop {
+            if let Poll::Ready(link) = poll() {
+                return link;
+            }
+        }
+    }
+
+    /// As [`Route::inquire`]. A relay sees to that itself.
+    pub fn inquire(&self, network: &Network, link: &Arc<Link>) -> Inquiry {
+        let is_relayed = lock(&self.state).relay.is_some();
+        if is_relayed { Inquiry::Over } else { self.route.inquire(network, link, false) }
+    }
+}
