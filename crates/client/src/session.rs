@@ -412,6 +412,8 @@ impl ClientSession {
         let grace = if is_eager { self.quickest_answer.min(GRACE / 2) * 2 } else { GRACE };
         let mut allowed = is_writer.then_some(sent + grace);
         let (mut next_give_up, mut give_up_every, mut may_fail_over) = (sent, GIVE_UP_EVERY, false);
+        // Why it has asked to leave the admission queue. If it had got in by then, it goes on.
+        let mut withdrawn = None;
         loop {
             // An owner that is still reading or storing pages for the request ignores this, so it is said again.
             if is_writer && allowed.is_none() && next_give_up <= Instant::now() {
@@ -435,7 +437,21 @@ impl ClientSession {
                     self.quickest_answer = self.quickest_answer.min(sent.elapsed());
                     self.stats.waits += u64::from(allowed != Some(sent + grace) && sent.elapsed() >= GRACE);
                 }
-                return outcome;
+                return match (outcome, withdrawn) {
+                    (Outcome::Again(Retry::Crowded(..)), Some((error, ended_by))) => {
+                        wait.ended_by = ended_by;
+                        Outcome::Failed(error)
+                    }
+                    (outcome, _) => outcome,
+                };
+            }
+            if withdrawn.is_none()
+                && let Some(overload) = self.remote.overload().filter(|_| is_queued(request))
+                && let Err(error) =
+                    wait.check(&overload, &self.process.network, || self.remote.has_work_beyond(&overload))
+            {
+                withdrawn = Some((error, std::mem::take(&mut wait.ended_by)));
+                self.remote.tell(&Request::GiveUp);
             }
             // It is not waiting for other writers, so it waits for pages.
             if allowed.is_none() && begins(request) {
@@ -484,6 +500,11 @@ fn begins(request: &Request) -> bool {
             | Request::Lock { position: None, .. }
             | Request::Resolve { .. }
     )
+}
+
+/// Whether it goes through the owner's admission queue.
+fn is_queued(request: &Request) -> bool {
+    begins(request) && !matches!(request, Request::Resolve { .. })
 }
 
 fn waits_for_lock(request: &Request) -> bool {

@@ -105,6 +105,12 @@ fn an_overloaded_database_gets_busy_errors_while_its_neighbour_works_and_then_re
         assert!(is_busy(&abused.execute_batch(sql).unwrap_err()));
         assert!(abused.text("PRAGMA pagefold_error").contains("overloaded"));
     }
+    // The process knows of the overload now, and has to withdraw these itself.
+    abused.busy_timeout(Duration::from_millis(50)).unwrap();
+    for _ in 0..3 {
+        assert!(is_busy(&abused.execute_batch("SELECT * FROM small").unwrap_err()));
+        assert_eq!(abused.text("PRAGMA pagefold_hindrance"), "overloaded");
+    }
     quiet.run("INSERT INTO t VALUES (1); SELECT * FROM t");
     let patient = connect(&uri("abused", server)).unwrap();
     patient.busy_timeout(Duration::from_secs(600)).unwrap();

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -226,6 +226,30 @@ fn only_a_few_threads_wait_out_their_timeouts_at_a_stuck_group_unless_there_is_o
         threads.into_iter().map(|it| usize::from(it.join().unwrap())).sum::<usize>()
     });
     assert!((1..=12).contains(&many) && one == 0, "{many} and {one}");
+}
+
+#[test]
+fn a_stuck_database_holds_only_half_of_a_small_pool_of_threads() {
+    let (rack, cable, [well, stuck]) = two_groups();
+    let pool = [(); 4].map(|()| open(&stuck[0], rack.address(0)));
+    let other = open(&well[0], rack.address(0));
+    cut_until_stuck(&cable, &open(&stuck[0], rack.address(0)));
+    let (refused, all_are_done) = (AtomicUsize::new(0), Barrier::new(pool.len()));
+    thread::scope(|scope| {
+        for db in pool {
+            let (refused, all_are_done) = (&refused, &all_are_done);
+            scope.spawn(move || {
+                db.busy_timeout(Duration::from_secs(1)).unwrap();
+                while refused.load(SeqCst) == 0 {
+                    let is_early = db.execute_batch(INSERT).is_err()
+                        && db.text("PRAGMA pagefold_hindrance") == "crowded";
+                    refused.fetch_add(is_early.into(), SeqCst);
+                }
+                all_are_done.wait();
+            });
+        }
+        eventually("a thread was set free", || other.number(COUNT) == 0 && refused.load(SeqCst) > 0);
+    });
 }
 
 /// A rack whose pack store can be jammed, with a database that no running server has read.

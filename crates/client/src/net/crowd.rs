@@ -4,15 +4,18 @@
 //! gains nothing if the application sends each of them straight back, so then it is left off for a while.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use pagefold_format::DatabaseId;
 
 use crate::lock;
 
+/// No more may wait, nor more than half of a fixed pool of threads.
 const MOST_WAITING: usize = 8;
+/// An application whose threads have not ended for so many seconds is taken to have a fixed pool.
+const POOL_IS_FIXED_AFTER: u64 = 10;
 /// An application retries, if so many threads in a row have come back to the database that they were refused at.
 const RETURNS_IN_A_ROW: usize = 32;
 const RETRIES_FOR: Duration = Duration::from_secs(10);
@@ -20,6 +23,37 @@ const RETRIES_FOR: Duration = Duration::from_secs(10);
 thread_local! {
     /// Where this thread's last transaction was refused early.
     static REFUSED_AT: Cell<Option<DatabaseId>> = const { Cell::new(None) };
+    static COUNTED: CountedThread = CountedThread::new();
+}
+
+/// The threads that have begun a transaction, and have not ended.
+static THREADS: AtomicUsize = AtomicUsize::new(0);
+/// When the last of them ended, in seconds since 1970.
+static LAST_END: AtomicU64 = AtomicU64::new(0);
+
+fn seconds() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+fn most_waiting() -> usize {
+    let is_fixed = seconds().abs_diff(LAST_END.load(Relaxed)) > POOL_IS_FIXED_AFTER;
+    if is_fixed { (THREADS.load(Relaxed) / 2).clamp(1, MOST_WAITING) } else { MOST_WAITING }
+}
+
+struct CountedThread;
+
+impl CountedThread {
+    fn new() -> Self {
+        THREADS.fetch_add(1, Relaxed);
+        Self
+    }
+}
+
+impl Drop for CountedThread {
+    fn drop(&mut self) {
+        THREADS.fetch_sub(1, Relaxed);
+        LAST_END.store(seconds(), Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -35,7 +69,8 @@ pub struct Permit(Arc<Crowd>);
 impl Crowd {
     /// `None` if enough are waiting.
     pub fn join(self: &Arc<Self>) -> Option<Permit> {
-        let counted = self.waiting.fetch_update(Relaxed, Relaxed, |it| (it < MOST_WAITING).then_some(it + 1));
+        let most = most_waiting();
+        let counted = self.waiting.fetch_update(Relaxed, Relaxed, |it| (it < most).then_some(it + 1));
         counted.ok().map(|_| Permit(self.clone()))
     }
 
@@ -49,6 +84,7 @@ impl Crowd {
 
     /// This thread is beginning a transaction.
     pub fn note_begin(&self, database: DatabaseId) {
+        _ = COUNTED.try_with(|_| ());
         let Some(refused_at) = REFUSED_AT.take() else { return };
         let (count, seen) = &mut *lock(&self.returns);
         *count = if refused_at == database { *count + 1 } else { 0 };

@@ -13,6 +13,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use pagefold_protocol::{OVERLOAD_IS_REPEATED, OVERLOAD_IS_TOLD_AFTER};
+
 use crate::lock;
 
 const FOR_A_NEW_OWNER: f64 = 4.0;
@@ -27,10 +29,14 @@ const DOUBLES_IN: Duration = Duration::from_secs(1);
 const OPEN_AFTER: Duration = Duration::from_secs(1);
 /// An overload that has lasted this long is more than a burst.
 const LASTING: Duration = Duration::from_secs(1);
+/// An overload is taken to go on for this long after a refusal, since the owner need not repeat itself sooner.
+const REMEMBERED: Duration = OVERLOAD_IS_REPEATED.saturating_add(OVERLOAD_IS_TOLD_AFTER);
 
 #[derive(Default)]
 pub struct Gate {
     is_narrow: AtomicBool,
+    /// Whether the state has an `overload`.
+    has_overload: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -50,6 +56,8 @@ struct State {
     line: VecDeque<(u64, Thread)>,
     /// When the owner first refused, and when that last lowered the limit.
     refused: Option<(Instant, Instant)>,
+    /// The first and the last refusal of an overload. The gate may open between two.
+    overload: Option<(Instant, Instant)>,
     /// When the limit last changed, or could have.
     steered: Option<Instant>,
     shut_until: Option<Instant>,
@@ -89,6 +97,17 @@ impl Gate {
         let mut state = lock(&self.state);
         state.note_refusal(after, Instant::now());
         self.is_narrow.store(true, Relaxed);
+        self.has_overload.store(true, Relaxed);
+    }
+
+    /// Whether a request that has passed the gate may be waiting in the owner's admission queue, with no refusal to come.
+    pub fn overload(&self) -> Option<Cause> {
+        let state = self.has_overload.load(Relaxed).then(|| lock(&self.state))?;
+        let overload = state.overload_at(Instant::now());
+        self.has_overload.store(overload.is_some(), Relaxed);
+        overload.map(
+            |(first, last)| if last < first + LASTING { Cause::Overload } else { Cause::LastingOverload },
+        )
     }
 }
 
@@ -124,7 +143,12 @@ impl State {
         self.needed_until = Some(now + OPEN_AFTER);
     }
 
+    fn overload_at(&self, now: Instant) -> Option<(Instant, Instant)> {
+        self.overload.filter(|(_, last)| now < *last + REMEMBERED)
+    }
+
     fn note_refusal(&mut self, after: Duration, now: Instant) {
+        self.overload = Some((self.overload_at(now).map_or(now, |(first, _)| first), now));
         match self.refused.filter(|_| self.is_needed(now)) {
             None => {
                 self.narrow(AFTER_A_REFUSAL, now);

@@ -8,20 +8,19 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use pagefold_protocol::ProtocolVersion;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::absence::Absence;
-use super::lines::Lines;
+use super::lines::{Applicant, Lines};
 use super::{Arrival, refuse};
 use crate::caller::Caller;
 use crate::counters::HELD_IN_QUEUE;
 use crate::throttle::measure;
 
 const BEGINS_IN_A_ROUND: usize = 16;
-/// Applications try again at once, so with a shorter wait the refusals would take much of the server's time.
-const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// How often to look again, while only a backlog keeps the admission queue closed.
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 
@@ -45,14 +44,15 @@ impl AdmissionQueue {
             drop(lines);
             return arrival.proceed();
         }
-        lines.push(database, arrival.caller.peer, Instant::now(), arrival);
+        let withdraws = arrival.reply.version >= ProtocolVersion::V7;
+        lines.push(Applicant { database, caller: arrival.caller, withdraws }, Instant::now(), arrival);
         HELD_IN_QUEUE.inc();
         self.knock.notify_one();
     }
 
     /// Refuses callers that have run out of time, or have gone.
     pub fn withdraw(&self, is_meant: impl Fn(Caller) -> bool) {
-        let withdrawn = self.lines.lock().remove(|arrival| is_meant(arrival.caller));
+        let withdrawn = self.lines.lock().remove(is_meant);
         self.refuse(withdrawn);
     }
 
@@ -76,9 +76,8 @@ impl AdmissionQueue {
             }
             // This returns once the reactor has looked at its sockets.
             tokio::task::yield_now().await;
-            let now = Instant::now();
-            let admitted = self.lines.lock().take(BEGINS_IN_A_ROUND, now, may_enter);
-            let (is_shut, overdue) = (admitted.is_empty(), self.lines.lock().expire(now, LONGEST_WAIT));
+            let admitted = self.lines.lock().take(BEGINS_IN_A_ROUND, may_enter);
+            let (is_shut, overdue) = (admitted.is_empty(), self.lines.lock().expire(Instant::now()));
             self.begun_this_round.store(admitted.len(), Relaxed);
             admitted.into_iter().for_each(let_in);
             self.refuse(overdue);

@@ -254,7 +254,7 @@ impl Step {
 
             Request::Renew => (Self::Notice(Notice::Renew), Profile { owed: Owed::ToAnyHolder, ..NOTICE }),
             Request::Heartbeat => (Self::Notice(Notice::Heartbeat), NOTICE),
-            Request::GiveUp => (Self::Notice(Notice::GiveUp), NOTICE),
+            Request::GiveUp => (Self::Notice(Notice::GiveUp), Profile { access: Access::Read, ..NOTICE }),
             Request::PassLock(successor) => {
                 (Self::Notice(Notice::PassLock(successor)), Profile { owed: Owed::ToAnyHolder, ..NOTICE })
             }

@@ -11,9 +11,10 @@ use pagefold_protocol::stopwatch::Reading;
 use pagefold_protocol::{Answer, At, ProtocolVersion, Request, frame, transaction};
 
 use super::relayed::is_read;
-use super::{Outcome, Remote};
+use super::{Hindrance, Outcome, Remote};
 use crate::Error;
 use crate::net::call::Call;
+use crate::net::gate::Cause;
 use crate::net::link::Link;
 use crate::net::outage::Try;
 use crate::net::relay::Condition;
@@ -109,6 +110,12 @@ impl Remote {
     /// Whether the process's new transactions have to wait for their turn to ask.
     pub fn is_gate_narrow(&self) -> bool {
         self.route.gate.is_narrow()
+    }
+
+    /// What may be keeping a request to begin that has been sent. It leaves the owner's admission queue with `GiveUp`.
+    pub fn overload(&self) -> Option<Hindrance> {
+        let cause = self.route.gate.overload().filter(|_| self.version() >= ProtocolVersion::V7)?;
+        Some(Hindrance::Overload { is_lasting: cause == Cause::LastingOverload })
     }
 
     fn pass_gate(&mut self, deadline: &mut Deadline) -> Poll<()> {
