@@ -103,6 +103,11 @@ impl Authorization {
         }
     }
 
+    /// What the connection has shown, for an owner to check again.
+    pub fn token(&self) -> Option<Token> {
+        self.token.clone()
+    }
+
     pub fn is_unauthenticated(&self) -> bool {
         self.is_unauthenticated
     }

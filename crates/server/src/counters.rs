@@ -22,6 +22,10 @@ pub static DATABASE_LOCKS: LazyLock<[Histogram; 2]> =
 pub static HELD_IN_QUEUE: LazyLock<Counter> = LazyLock::new(Counter::default);
 pub static REFUSED: LazyLock<Counter> = LazyLock::new(Counter::default);
 
+/// The readers' snapshots that this server has given as a relay, and the commits that it has passed on and seen saved.
+pub static RELAYED_SNAPSHOTS: LazyLock<Counter> = LazyLock::new(Counter::default);
+pub static RELAYED_COMMITS: LazyLock<Counter> = LazyLock::new(Counter::default);
+
 /// Requests that counted against their tenant's throttle.
 pub static LONG_REQUESTS: LazyLock<Counter> = LazyLock::new(Counter::default);
 

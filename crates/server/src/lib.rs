@@ -48,6 +48,7 @@ mod reader;
 mod recovery;
 mod refusal;
 mod region;
+mod relay;
 mod reply;
 mod request;
 mod restarts;

@@ -26,7 +26,7 @@ use tokio::net::TcpListener;
 
 use crate::counters::{
     DATABASE_LOCKS, FAILED_TAKEOVERS, HELD_IN_QUEUE, LOG_WRITES, LONG_REQUESTS, OVERDUE_COMMIT_TRIES,
-    REFUSED, REPAIRS, SERIAL_TIME,
+    REFUSED, RELAYED_COMMITS, RELAYED_SNAPSHOTS, REPAIRS, SERIAL_TIME,
 };
 use crate::node::Node;
 use crate::overload::Work;
@@ -187,6 +187,12 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
         "overdue_commit_tries",
         "Further tries of commits whose rows are out, and that could not go through",
         OVERDUE_COMMIT_TRIES.clone(),
+    );
+    registry.register("relayed_snapshots", "Readers that began here, at a relay", RELAYED_SNAPSHOTS.clone());
+    registry.register(
+        "relayed_commits",
+        "Commits that were saved through a relay here",
+        RELAYED_COMMITS.clone(),
     );
     registry.register("overloaded", "Requests that were refused, the server being too busy", REFUSED.clone());
     registry.register(

@@ -126,6 +126,10 @@ impl Server {
         *node.heartbeat.gauge.lock() = gauge::of_this_process(node.supervisor.is_some(), None);
         disk.into_iter().for_each(|name| node.heartbeat.cache.name_disk(&name));
         _ = node.members.security.set(config.security.clone());
+        _ = node
+            .relays
+            .dial
+            .set(crate::relay::over_sockets(node.groups.clone(), config.security.identity.is_some()));
         node.actions.allowances.set_limits(config.security.limits);
         node.clocks.compare().await;
         let began = Instant::now();

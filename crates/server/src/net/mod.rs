@@ -5,7 +5,6 @@ mod claims;
 mod liveness;
 mod outbox;
 mod reactors;
-#[allow(dead_code, reason = "no relay dials yet")]
 mod trunks;
 mod unauthenticated;
 
@@ -29,7 +28,7 @@ pub use self::liveness::answer_probes;
 use self::outbox::Outbox;
 pub use self::reactors::{ReactorThreads, Reactors};
 use self::trunks::Wire;
-pub use self::trunks::{Downs, dial};
+pub use self::trunks::dial;
 use self::unauthenticated::{UnauthenticatedPeer, UnauthenticatedPeers};
 use crate::authorization::Security;
 use crate::budget::Charge;

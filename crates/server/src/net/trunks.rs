@@ -143,6 +143,7 @@ impl Wire {
     async fn admit(&mut self, node: &Node) -> io::Result<(DatabaseId, String)> {
         let opening = self.bytes_at::<{ Opening::BYTES }>(0).await?;
         let opening = Opening::decode(&opening).ok_or(io::ErrorKind::InvalidData)?;
+        node.standbys.hear_call(opening.database);
         let owner =
             node.owner(opening.database).ok_or_else(|| io::Error::other("a relay seeks another owner"))?;
         let read = async || proof::secret(&*node.groups.of(opening.database).await?).await;

@@ -29,6 +29,11 @@ impl Compared {
             == Arc::as_ptr(served)
     }
 
+    /// Has the client compare before it uses any owner of a database here.
+    pub fn forget(&self, database: DatabaseId) {
+        self.0.lock().insert(database, Weak::new());
+    }
+
     /// Lets the client use this owner, unless it has seen another history.
     pub async fn compare(&self, owner: &Arc<Owner>, seen: &[Snapshot]) -> Result<Comparison, Refusal> {
         if seen.len() > MOST_SEEN {

@@ -42,11 +42,11 @@ use crate::ownership::{
 };
 use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
 use crate::region::Region;
+use crate::relay::Relays;
 use crate::restarts::Restarts;
 use crate::retirement::keep_deleting_late_copies;
 use crate::roster::Rosters;
 use crate::seeding::Seeder;
-use crate::served::UnownedTable;
 use crate::tenant::Tenants;
 use crate::trusted_clock::Clocks;
 use crate::upgrade::{OldestRunning, Upgrader};
@@ -68,7 +68,7 @@ pub struct Node {
     pub clock: Arc<dyn Clock>,
     pub members: Arc<Members>,
     pub owners: Arc<OwnerTable>,
-    pub unowned: UnownedTable,
+    pub relays: Relays,
     pub heartbeat: Arc<Heartbeat>,
     pub clocks: Clocks,
     pub planner: Arc<Planner>,
@@ -177,7 +177,7 @@ impl Node {
             groups,
             members,
             owners,
-            unowned: UnownedTable::default(),
+            relays: Relays::default(),
             heartbeat,
             planner,
             clock,
@@ -321,7 +321,7 @@ impl Node {
             self.allow_short_terms_if_useful();
             self.gaps.recount(&self.owners.serving());
             self.owners.tick();
-            self.unowned.tick();
+            self.relays.tick();
             self.last_tick.send_replace(Some(Instant::now()));
         }
     }

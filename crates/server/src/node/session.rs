@@ -27,10 +27,11 @@ use crate::handler::Handler;
 use crate::overload::{AdmissionQueue, Arrival, DatabaseQuota};
 use crate::owner::Owner;
 use crate::owner_table::OwnerEntry;
+use crate::relay::{self, RelayState};
 use crate::reply::{Peer, Reply};
 use crate::request::{CommitStep, Notice, Owed, Profile, Read, Sought, Step, Turn, WAITING_BYTES, Wait};
 use crate::roster::Told;
-use crate::served::{Served, Unowned};
+use crate::served::Served;
 use crate::sight::Bound;
 use crate::throttle::{give_way, measure};
 
@@ -47,6 +48,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 const LEAVING_SLICE: Duration = Duration::from_millis(1);
 
 type OwnerEntries = BTreeMap<DatabaseId, Weak<OwnerEntry>>;
+type RelayClients = BTreeMap<DatabaseId, Arc<relay::Client>>;
 
 /// A database that this server answers for.
 struct Found {
@@ -67,8 +69,8 @@ pub struct ClientSession {
     admission_queue: Arc<AdmissionQueue>,
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
     owner_entries: Arc<Mutex<OwnerEntries>>,
-    /// What it has read from without an owner.
-    unowned: BTreeMap<DatabaseId, Weak<Served>>,
+    /// The databases that it uses through a relay here.
+    relayed: Arc<Mutex<RelayClients>>,
     compared: Arc<Compared>,
     /// What it has been told of relays.
     told: Told,
@@ -97,7 +99,7 @@ impl ClientSession {
             peer,
             admission_queue,
             owner_entries: Arc::default(),
-            unowned: BTreeMap::new(),
+            relayed: Arc::default(),
             compared: Arc::default(),
             told: Told::default(),
             is_out_of_turn: false,
@@ -132,16 +134,16 @@ impl ClientSession {
                 reply.author.note = Some(note);
                 self.take_step(database, handle, request, length, reply)
             }
-            Request::Pin(database, handle, snapshot) => {
-                let pinned = self.pin(database, handle, snapshot, length, &mut reply);
-                reply.send(pinned.map(|()| Answer::Done));
-            }
+            Request::Pin(database, handle, snapshot) => self.pin(database, handle, snapshot, length, reply),
             Request::Probe(database) => {
                 let fitness = self.probe(database, length, &mut reply);
                 reply.send(fitness.map(|()| Answer::Done));
             }
             Request::Compare(database, seen) => {
                 self.compare(database, seen, length, reply, |it, _| Answer::Compared(it))
+            }
+            Request::CompareVia(database, seen) if let Some(uplink) = self.uplink(database) => {
+                self.compare_through(&uplink, seen, length, reply)
             }
             Request::CompareVia(database, seen) => {
                 self.compare(database, seen, length, reply, Answer::ComparedBy)
@@ -168,7 +170,7 @@ impl ClientSession {
             Request::Transaction(_, _, Reclaim(_) | Renew | ConfirmReservation) => true,
             Request::Transaction(database, handle, PredicateLock(_)) => {
                 let caller = Caller { peer: self.id, handle: *handle };
-                self.owner_entry(*database).is_some_and(|entry| entry.owner.status().has_invited(caller))
+                self.find_compared(*database).is_some_and(|found| found.handler.has_invited(caller))
             }
             _ => false,
         }
@@ -194,9 +196,10 @@ impl ClientSession {
             return reply.refuse(refusal);
         };
         let (served, owner) = (handler.served(), handler.owner());
+        let forwarded = handler.relay().and_then(|client| Some((client, relay::for_owner(&request)?)));
         let (caller, (mut step, profile)) = (Caller { peer: self.id, handle }, Step::of(request, served));
-        let writer = owner.map(|owner| (&**owner, caller));
-        if let Err(refusal) = self.admit(Some(served), writer, profile, length, &mut reply) {
+        if let Err(refusal) = self.admit(Some(served), Some((&handler, caller)), profile, length, &mut reply)
+        {
             if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage { .. })) {
                 // Or uploads that are each half done could hold all of the room, and wait for each other.
                 owner.inspect(|owner| owner.abandon_upload(caller));
@@ -208,6 +211,9 @@ impl ClientSession {
         reply.traffic.insert(served.traffic.clone()).request_bytes.fetch_add(length as u64, Relaxed);
         if let Step::Read(Read::Begin { .. }) = step {
             served.traffic.reads.fetch_add(1, Relaxed);
+        }
+        if let Some((client, request)) = forwarded {
+            return client.forward(caller, request, step, reply);
         }
         reply.process = self.process;
         if let Step::Commit(_) = step {
@@ -251,18 +257,54 @@ impl ClientSession {
         handle: Handle,
         snapshot: Version,
         length: usize,
-        reply: &mut Reply,
-    ) -> Result<(), Refusal> {
+        mut reply: Reply,
+    ) {
         let Some(Found { handler, .. }) = self.find_compared(database) else {
-            return Err(self.not_owned(database, reply));
+            let refusal = self.not_owned(database, &mut reply);
+            return reply.refuse(refusal);
         };
-        let served = handler.served();
-        self.admit(Some(served), None, Profile::AT_ONCE.at(snapshot), length, reply)?;
-        served
+        let (served, wait) =
+            (handler.served(), if handler.relay().is_some() { Wait::ForData } else { Wait::Never });
+        let profile = Profile { wait, ..Profile::AT_ONCE.at(snapshot) };
+        if let Err(refusal) = self.admit(Some(served), None, profile, length, &mut reply) {
+            return reply.refuse(refusal);
+        }
+        if let Some(client) = handler.relay() {
+            return client.pin(handle, snapshot, reply);
+        }
+        let pinned = served
             .reader
             .pin_snapshot(Caller { peer: self.id, handle }, snapshot, &self.authorization.budget)
             // An owner whose clients only read old snapshots must still find out if it is deposed.
-            .and(served.reader.authority().confirm())
+            .and(served.reader.authority().confirm());
+        reply.send(pinned.map(|()| Answer::Done));
+    }
+
+    /// The attachment by which a database is relayed here, unless it is owned here.
+    fn uplink(&mut self, database: DatabaseId) -> Option<Arc<relay::Uplink>> {
+        self.node.relays.uplink(database).filter(|_| self.owner_entry(database).is_none())
+    }
+
+    /// Passes a comparison on to the owner. That is how a client starts to use a relay.
+    fn compare_through(
+        &mut self,
+        uplink: &Arc<relay::Uplink>,
+        seen: Vec<transaction::Snapshot>,
+        length: usize,
+        mut reply: Reply,
+    ) {
+        let (database, bytes) = (uplink.served.listing.id, size_of_val(&seen[..]));
+        let profile = Profile { bytes, wait: Wait::ForData, may_reclaim: true, ..Profile::AT_ONCE };
+        let admitted = self.admit(Some(&uplink.served), None, profile, length, &mut reply);
+        if let Err(refusal) = admitted.and_then(|()| uplink.check_heard()) {
+            return reply.refuse(refusal);
+        }
+        // Or an owner that came to this server would take it for a client that has seen nothing.
+        self.compared.forget(database);
+        let mut relayed = self.relayed.lock();
+        relayed.retain(|_, client| client.is_open());
+        let open = || uplink.open_client(self.id, reply.version, self.process, self.authorization.token());
+        relayed.entry(database).or_insert_with(open).compare(seen, reply);
     }
 
     fn compare(
@@ -307,6 +349,9 @@ impl ClientSession {
         let entry = database.and_then(|database| self.owner_entry(database));
         let owner = entry.as_ref().map(|entry| &*entry.owner);
         self.admit(owner.map(|it| &*it.served), None, Profile::AT_ONCE, length, reply)?;
+        if owner.is_none() {
+            return database.map_or(Ok(()), |database| self.check_attached(database));
+        }
         owner.map(Owner::lease).inspect(|lease| lease.note_use()).map_or(Ok(()), |lease| lease.fitness())
     }
 
@@ -378,7 +423,18 @@ impl ClientSession {
     fn not_owned(&mut self, database: DatabaseId, reply: &mut Reply) -> Refusal {
         let requester =
             self.admit(None, None, Profile::AT_ONCE, 0, reply).and_then(|()| self.authorization.requester());
-        requester.map_or_else(|denial| denial, |it| self.node.quarantine.refusal(&it.grant, database))
+        match requester.and_then(|it| self.check_attached(database).map(|()| it)) {
+            Ok(requester) => self.node.quarantine.refusal(&requester.grant, database),
+            Err(refusal) => refusal,
+        }
+    }
+
+    /// Fails if a database is relayed here, and its owner is not heard.
+    fn check_attached(&self, database: DatabaseId) -> Result<(), Refusal> {
+        match self.node.relays.state(database) {
+            Some(RelayState::Detached) if self.node.owner(database).is_none() => Err(Refusal::Detached),
+            _ => Ok(()),
+        }
     }
 
     /// Notes that part of a request has come. On a slow link that can go on for long, with the probes and the renewals
@@ -388,6 +444,7 @@ impl ClientSession {
             return;
         }
         self.next_progress = Instant::now() + PROGRESS_INTERVAL;
+        self.relayed.lock().values().for_each(|client| client.note_progress());
         self.owner_entries
             .lock()
             .values()
@@ -397,13 +454,13 @@ impl ClientSession {
 
     /// Whether any of the process's writers has a reservation here.
     pub fn has_reservation(&self) -> bool {
-        has_holder_on(&self.owner_entries, self.id)
+        has_holder_on(&self.owner_entries, &self.relayed, self.id)
     }
 
     /// See [`Authorization::end_of_grant`].
     pub fn end_of_grant(&self) -> impl Future<Output = ()> + use<> {
-        let (owner_entries, peer) = (self.owner_entries.clone(), self.id);
-        self.authorization.end_of_grant(move || has_holder_on(&owner_entries, peer))
+        let (owner_entries, relayed, peer) = (self.owner_entries.clone(), self.relayed.clone(), self.id);
+        self.authorization.end_of_grant(move || has_holder_on(&owner_entries, &relayed, peer))
     }
 
     /// Refuses a request that there was no memory to read.
@@ -423,9 +480,7 @@ impl ClientSession {
     fn leave_owners(&mut self) {
         self.node.region.hang_up(self.id);
         self.admission_queue.withdraw(|caller| caller.peer == self.id);
-        for served in std::mem::take(&mut self.unowned).into_values().filter_map(|it| it.upgrade()) {
-            served.reader.settle(self.id);
-        }
+        std::mem::take(&mut *self.relayed.lock()).values().for_each(|client| client.close());
         let (peer, throttle, began) = (self.id, self.authorization.tenant.throttle.clone(), Instant::now());
         let mut left =
             std::mem::take(&mut *self.owner_entries.lock()).into_values().filter_map(|it| it.upgrade());
@@ -476,7 +531,7 @@ impl ClientSession {
     fn admit(
         &mut self,
         served: Option<&Served>,
-        writer: Option<(&Owner, Caller)>,
+        writer: Option<(&Handler, Caller)>,
         profile: Profile,
         length: usize,
         reply: &mut Reply,
@@ -484,10 +539,10 @@ impl ClientSession {
         let grant = match self.authorization.grant(&self.node.tenants) {
             Ok(grant) => grant,
             Err(denial) => {
-                let is_owed = |(owner, caller): (&Owner, Caller)| match profile.owed {
+                let is_owed = |(handler, caller): (&Handler, Caller)| match profile.owed {
                     Owed::Never => false,
-                    Owed::ToPredicateHolder => owner.status().has_predicate_lock(caller),
-                    Owed::ToAnyHolder => owner.status().has_reservation(caller),
+                    Owed::ToPredicateHolder => handler.has_predicate_lock(caller),
+                    Owed::ToAnyHolder => handler.has_reservation(caller),
                 };
                 self.authorization
                     .grant_in_overtime()
@@ -512,8 +567,8 @@ impl ClientSession {
             profile,
             length,
             || {
-                writer.is_some_and(|(owner, caller)| {
-                    owner.status().has_reservation(caller) || owner.status().has_invited(caller)
+                writer.is_some_and(|(handler, caller)| {
+                    handler.has_reservation(caller) || handler.has_invited(caller)
                 })
             },
             reply,
@@ -552,19 +607,16 @@ impl ClientSession {
 
     /// Who carries out a database's steps here, unless the client has yet to compare what it has seen with that.
     fn find_compared(&mut self, database: DatabaseId) -> Option<Found> {
-        let found = match self.owner_entry(database) {
-            Some(entry) => Found {
-                handler: Handler::Owner(entry.owner.clone()),
-                share: entry.share.clone(),
+        if let Some(entry) = self.owner_entry(database) {
+            let (handler, share) = (Handler::Owner(entry.owner.clone()), entry.share.clone());
+            return self.compared.allows(handler.served()).then_some(Found {
+                handler,
+                share,
                 entry: Some(entry),
-            },
-            None => {
-                let Unowned { served, share } = self.node.unowned.get(database)?;
-                self.unowned.insert(database, Arc::downgrade(&served));
-                Found { handler: Handler::Reader(served), share, entry: None }
-            }
-        };
-        self.compared.allows(found.handler.served()).then_some(found)
+            });
+        }
+        let client = self.relayed.lock().get(&database).filter(|client| client.is_served())?.clone();
+        Some(Found { share: client.uplink.share.clone(), handler: Handler::Relay(client), entry: None })
     }
 
     fn owner_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {
@@ -583,12 +635,13 @@ impl ClientSession {
     }
 }
 
-fn has_holder_on(owner_entries: &Mutex<OwnerEntries>, peer: PeerId) -> bool {
-    owner_entries
-        .lock()
-        .values()
-        .filter_map(Weak::upgrade)
-        .any(|entry| entry.owner.status().has_holder_on(peer))
+fn has_holder_on(owner_entries: &Mutex<OwnerEntries>, relayed: &Mutex<RelayClients>, peer: PeerId) -> bool {
+    relayed.lock().values().any(|client| client.has_holder())
+        || owner_entries
+            .lock()
+            .values()
+            .filter_map(Weak::upgrade)
+            .any(|entry| entry.owner.status().has_holder_on(peer))
 }
 
 impl Drop for ClientSession {

@@ -3,7 +3,6 @@
 mod panics;
 mod placement;
 mod trunks;
-mod unowned;
 mod writes;
 
 use std::ops::Range;

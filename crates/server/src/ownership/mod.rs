@@ -42,6 +42,6 @@ pub use quarantine::Quarantine;
 pub use record::{OwnershipRecord, OwnershipState, label};
 pub use relays::{RelayCount, keep_relays};
 pub use release_requests::keep_answering as keep_answering_release_requests;
-pub use standby::Standbys;
+pub use standby::{Following, Standbys};
 #[cfg(test)]
 pub use {durations::Renewal, inbox::Letter, release_requests::ReleaseRequest, standby::Standby};

@@ -271,7 +271,7 @@ pub async fn relay_while_named(node: &Arc<Node>, database: DatabaseId) {
         tokio::select! {
             biased;
             () = dismissal => {}
-            () = std::future::pending() => {}
+            () = node.relays.serve(node, database) => {}
         }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagefold_format::DatabaseId;
-use pagefold_history::{Archive, Follower, Pace, in_spare_time};
+use pagefold_history::{Archive, Feed, Follower, Pace, in_spare_time};
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -105,6 +105,10 @@ pub struct Standbys {
 struct Followed {
     /// Locked while it is following.
     follower: tokio::sync::Mutex<Option<Follower>>,
+    feed: Feed,
+    /// A standby holds a clone of the first, and a relay of the second. Whichever has the follower's lock follows for both.
+    as_standby: Arc<()>,
+    as_relay: Arc<()>,
     pace: Arc<Pace>,
     /// Set by each invitation.
     duty: watch::Sender<Duty>,
@@ -112,9 +116,57 @@ struct Followed {
     is_warm: AtomicBool,
     /// Set by an invitation to succeed, until it begins to check its copies.
     is_summoned: AtomicBool,
-    promoted: Notify,
+    is_promoted: watch::Sender<bool>,
     /// Has the standby beat at once.
     news: Notify,
+}
+
+impl Followed {
+    fn is_relayed(&self) -> bool {
+        Arc::strong_count(&self.as_relay) > 1
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.is_relayed() || Arc::strong_count(&self.as_standby) > 1
+    }
+
+    async fn promoted(&self) {
+        _ = self.is_promoted.subscribe().wait_for(|it| *it).await;
+    }
+}
+
+/// A relay's hold on a database's follower, which is also the standby's if this server is that.
+pub struct Following {
+    standbys: Arc<Standbys>,
+    database: DatabaseId,
+    followed: Arc<Followed>,
+    hold: Option<Arc<()>>,
+}
+
+impl Following {
+    pub fn is_warm(&self) -> bool {
+        self.followed.is_warm.load(Relaxed)
+    }
+
+    pub fn feed(&self) -> &Feed {
+        &self.followed.feed
+    }
+
+    /// Follows until a takeover wants the follower.
+    pub async fn until_promoted(&self) {
+        tokio::select! {
+            biased;
+            () = self.followed.promoted() => {}
+            () = self.standbys.keep_following(self.database, &self.followed) => {}
+        }
+    }
+}
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        self.hold = None;
+        self.standbys.forget(self.database);
+    }
 }
 
 /// What a standby finds when it looks at the records.
@@ -154,14 +206,20 @@ impl Standbys {
     /// Stops following a database, and returns what has been read of it.
     pub async fn promote(&self, database: DatabaseId) -> Option<Follower> {
         let followed = self.followed.lock().remove(&database)?;
-        followed.promoted.notify_one();
+        followed.is_promoted.send_replace(true);
         self.promotions.fetch_add(1, Relaxed);
         followed.follower.lock().await.take()
     }
 
-    /// Lets go of a database that [`Self::stand_by`] has kept for a takeover.
+    /// Lets go of a database that [`Self::stand_by`] has kept for a takeover, unless it is still followed.
     pub fn forget(&self, database: DatabaseId) {
-        self.followed.lock().retain(|id, it| *id != database || it.duty.receiver_count() > 0);
+        self.followed.lock().retain(|id, it| *id != database || it.is_in_use());
+    }
+
+    /// Has a successor look at once whether its turn has come, since a relay has been sent to it.
+    pub fn hear_call(&self, database: DatabaseId) {
+        let followed = self.followed.lock().get(&database).cloned();
+        followed.filter(|it| *it.duty.borrow() == Duty::Succeed).inspect(|it| it.news.notify_one());
     }
 
     /// The databases that this server follows, and whether it is warm for each.
@@ -178,16 +236,17 @@ impl Standbys {
     /// If it is now to take the database over, it names the owner that has failed, if one has.
     pub async fn stand_by(&self, database: DatabaseId, duty: Duty) -> Option<Vec<String>> {
         let group = self.planner.groups.of(database).await.ok()?;
-        let ((followed, _at_work), mut last_record) = (self.accept(database, duty)?, None);
+        let ((followed, at_work), mut last_record) = (self.accept(database, duty)?, None);
         let due = tokio::select! {
             biased;
-            () = followed.promoted.notified() => None,
+            () = followed.promoted() => None,
             is_due = self.keep_answering(&group, database, &followed, &mut last_record) => is_due.then(Vec::new),
             () = self.keep_following(database, &followed) => None,
             owner = self.outlive_owner(&group, database, &followed) => Some(vec![owner]),
         };
         if due.is_none() {
-            self.followed.lock().retain(|_, other| !Arc::ptr_eq(other, &followed));
+            drop(at_work);
+            self.forget(database);
             if last_record.is_some() {
                 // If it is left, the next owner to want a standby replaces it.
                 _ = Standby::key(&group, database).swap(last_record.as_ref(), None).await;
@@ -196,35 +255,52 @@ impl Standbys {
         due
     }
 
-    /// Notes an invitation. If it is the first, the caller is to follow, and to keep the receiver for as long as it does.
-    fn accept(&self, database: DatabaseId, duty: Duty) -> Option<(Arc<Followed>, watch::Receiver<Duty>)> {
+    /// Follows a database closely, for as long as [`Following::until_promoted`] runs.
+    pub fn follow_as_relay(self: &Arc<Self>, database: DatabaseId) -> Following {
         let mut all = self.followed.lock();
-        let followed = all.entry(database).or_insert_with(|| {
-            let (pace, (is_warm, is_summoned, promoted, news)) =
-                (Arc::new(self.pace.sibling()), Default::default());
-            let follower = Some(Follower::new(&self.archive, database).at_pace(pace.clone())).into();
-            Arc::new(Followed {
-                follower,
-                pace,
-                duty: watch::Sender::new(duty),
-                is_warm,
-                is_summoned,
-                promoted,
-                news,
-            })
-        });
+        let followed = all.entry(database).or_insert_with(|| self.begin(database, Duty::Light)).clone();
+        let hold = Some(followed.as_relay.clone());
+        // A light standby is not to sleep on.
+        followed.duty.send_modify(|_| ());
+        Following { standbys: self.clone(), database, followed, hold }
+    }
+
+    fn begin(&self, database: DatabaseId, duty: Duty) -> Arc<Followed> {
+        let (pace, (as_standby, as_relay, is_warm, is_summoned, is_promoted, news)) =
+            (Arc::new(self.pace.sibling()), Default::default());
+        let follower = Follower::new(&self.archive, database).at_pace(pace.clone());
+        Arc::new(Followed {
+            feed: follower.feed(),
+            follower: Some(follower).into(),
+            as_standby,
+            as_relay,
+            pace,
+            duty: watch::Sender::new(duty),
+            is_warm,
+            is_summoned,
+            is_promoted,
+            news,
+        })
+    }
+
+    /// Notes an invitation. If it is the first, the caller is to follow, and to keep the hold for as long as it does.
+    fn accept(&self, database: DatabaseId, duty: Duty) -> Option<(Arc<Followed>, Arc<()>)> {
+        let mut all = self.followed.lock();
+        let followed = all.entry(database).or_insert_with(|| self.begin(database, duty));
         followed.is_summoned.fetch_or(duty == Duty::Succeed, Relaxed);
         followed.is_warm.fetch_and(duty != Duty::Succeed, Relaxed);
         followed.duty.send_replace(duty);
         followed.news.notify_one();
-        (followed.duty.receiver_count() == 0).then(|| (followed.clone(), followed.duty.subscribe()))
+        (Arc::strong_count(&followed.as_standby) == 1)
+            .then(|| (followed.clone(), followed.as_standby.clone()))
     }
 
     async fn keep_following(&self, database: DatabaseId, followed: &Followed) {
         let (mut follower, mut duties) = (followed.follower.lock().await, followed.duty.subscribe());
         let mut closely_until = Instant::now();
         while let Some(follower) = follower.as_mut() {
-            let duty = *duties.borrow_and_update();
+            let least = if followed.is_relayed() { Duty::Close } else { Duty::Light };
+            let duty = least.max(*duties.borrow_and_update());
             followed.pace.set_leisurely(duty == Duty::Light);
             if followed.is_summoned.swap(false, Relaxed) {
                 follower.check_copies();

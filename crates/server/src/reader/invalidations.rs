@@ -53,7 +53,8 @@ impl Invalidations {
         Self(SpinThenPark::new(RwLock::new(Lists::after(head))))
     }
 
-    /// Adds the next commits, each with the new content of its pages in the order of its changes.
+    /// Adds the next commits, each with the new content of its pages in the order of its changes. A page that is left out is
+    /// not patched.
     pub fn extend<'a>(&self, commits: impl Iterator<Item = (&'a Record, &'a Vec<(PageNo, Page)>)>) {
         let mut lists = self.0.write();
         commits.for_each(|(record, images)| lists.push(record, images));
@@ -121,8 +122,12 @@ impl Lists {
         }
         let dropped = pages_above(commit.shape.page_count, before.page_count);
         self.pages.extend(dropped.iter().chain(staged.into_iter().flatten()).map(PageNo));
-        for (place, (page, change)) in changes.iter().enumerate() {
-            match images.get(place).and_then(|(_, image)| patch_of(*page, change, image)) {
+        let mut images = images.iter().peekable();
+        for (page, change) in changes {
+            match images
+                .next_if(|(number, _)| number == page)
+                .and_then(|(_, image)| patch_of(*page, change, image))
+            {
                 Some(delta) => {
                     self.patch_bytes += delta.as_bytes().len();
                     self.patches.push_back(Patch { page: *page, version: commit.version, delta });

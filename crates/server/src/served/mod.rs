@@ -7,7 +7,6 @@ mod completion;
 mod passing;
 mod progress;
 mod reads;
-mod table;
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -21,7 +20,6 @@ use pagefold_protocol::transaction::Answer;
 
 pub use self::completion::{Asker, Decider, Decision};
 use self::progress::CacheProgress;
-pub use self::table::{Unowned, UnownedTable};
 use crate::reader::Reader;
 use crate::reply::Reply;
 use crate::throttle::measure;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pagefold_format::Version;
 use pagefold_protocol::{At, Handle};
 
 use super::Served;
@@ -60,6 +61,19 @@ impl Served {
         match caller.handle {
             Handle::PROCESS => self.reader.settle(caller.peer),
             _ => self.reader.unpin(caller),
+        }
+    }
+}
+
+impl Read {
+    /// The newest version that its client is known to have been shown.
+    pub fn known(&self) -> Option<Version> {
+        match *self {
+            Self::Begin { seen, .. } => seen,
+            Self::Fetch { snapshot, .. }
+            | Self::Prefetch { snapshot, .. }
+            | Self::LookUp { snapshot, .. }
+            | Self::FreePages(snapshot) => Some(snapshot),
         }
     }
 }

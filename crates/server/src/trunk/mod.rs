@@ -14,5 +14,4 @@ pub use self::client::RelayedClient;
 pub use self::end::OwnerEnd;
 pub use self::queue::Trunk;
 pub use self::set::Trunks;
-#[allow(unused_imports, reason = "no relay dials yet")]
-pub use crate::net::{Downs, dial};
+pub use crate::net::dial;

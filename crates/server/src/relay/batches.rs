@@ -1,0 +1,141 @@
+//! What waits to go up a trunk, and the readers that wait for the owner's word. It does no I/O, and reads no clock.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use pagefold_protocol::frame;
+use pagefold_protocol::trunk::{ASK_EVERY, Ask, ClientNo, MOST_ASKS, Up};
+use tokio::time::Instant;
+
+/// The runtime's timers are late by this much on average.
+const TIMER_LAG: Duration = Duration::from_micros(500);
+
+/// `R` is a reader.
+pub struct Batches<R> {
+    frames: Vec<u8>,
+    /// They have come since the last question left, so its answer is no good to them.
+    unasked: Vec<R>,
+    unsettled: Vec<ClientNo>,
+    asked: VecDeque<Question<R>>,
+    is_question_due: bool,
+    last_asked: Instant,
+    last_sent: Instant,
+    /// The least time between two batches.
+    pub gap: Duration,
+}
+
+struct Question<R> {
+    readers: Vec<R>,
+    /// For how long this process has been running while it had no answer.
+    waited: Duration,
+}
+
+impl<R> Batches<R> {
+    pub fn new(now: Instant) -> Self {
+        let (frames, unasked, unsettled, asked, gap) = Default::default();
+        Self {
+            frames,
+            unasked,
+            unsettled,
+            asked,
+            is_question_due: false,
+            last_asked: now,
+            last_sent: now,
+            gap,
+        }
+    }
+
+    /// Adds a frame to the next batch.
+    pub fn push(&mut self, frame: &[u8]) {
+        self.frames.extend_from_slice(frame);
+    }
+
+    /// Has a reader wait for the next question, which names its client if that is given.
+    pub fn hold(&mut self, reader: R, unsettled: Option<ClientNo>) {
+        self.unasked.push(reader);
+        self.unsettled.extend(unsettled);
+    }
+
+    /// When the next batch may leave, if there is anything for it.
+    pub fn due(&self) -> Option<Instant> {
+        (!self.frames.is_empty() || self.would_ask())
+            .then(|| self.last_sent + self.gap.saturating_sub(TIMER_LAG))
+    }
+
+    /// The next batch, if it is due. It must be sent before another is taken.
+    pub fn take(&mut self, now: Instant) -> Option<Vec<u8>> {
+        self.due().filter(|due| *due <= now)?;
+        if self.would_ask() {
+            let (readers, unsettled) =
+                (std::mem::take(&mut self.unasked), std::mem::take(&mut self.unsettled));
+            let ask = <Up>::Ask(Ask { readers: readers.len() as u32, unsettled });
+            self.frames.extend(frame::encode(frame::ONE_WAY, &ask).expect("a question fits in a frame"));
+            self.asked.push_back(Question { readers, waited: Duration::ZERO });
+            (self.is_question_due, self.last_asked) = (false, now);
+        }
+        self.last_sent = now;
+        Some(std::mem::take(&mut self.frames))
+    }
+
+    /// The readers for whom the owner's next answer is. `None` if nothing has been asked.
+    pub fn answer(&mut self) -> Option<Vec<R>> {
+        self.asked.pop_front().map(|question| question.readers)
+    }
+
+    /// Notes that the process has been running for `period` more, and returns how long the oldest question has waited. Counting
+    /// so, it does not take a pause of its own for the owner's.
+    pub fn tick(&mut self, now: Instant, period: Duration) -> Duration {
+        self.is_question_due = now >= self.last_asked + ASK_EVERY - period;
+        self.asked.iter_mut().for_each(|question| question.waited += period);
+        self.asked.front().map_or(Duration::ZERO, |question| question.waited)
+    }
+
+    /// Takes out all who wait. Their questions stay open.
+    pub fn give_up_readers(&mut self) -> Vec<R> {
+        let asked = self.asked.iter_mut().flat_map(|question| std::mem::take(&mut question.readers));
+        asked.chain(std::mem::take(&mut self.unasked)).collect()
+    }
+
+    fn would_ask(&self) -> bool {
+        (self.is_question_due || !self.unasked.is_empty()) && self.asked.len() < MOST_ASKS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_gets_only_the_answer_to_a_question_that_left_after_it_came() {
+        let now = Instant::now();
+        let mut batches = Batches::new(now);
+        for reader in 0..MOST_ASKS + 2 {
+            batches.hold(reader, None);
+            assert_eq!(batches.take(now).is_some(), reader < MOST_ASKS);
+        }
+        (0..MOST_ASKS).for_each(|reader| assert_eq!(batches.answer(), Some(vec![reader])));
+        assert_eq!(batches.answer(), None);
+        assert!(batches.take(now).is_some());
+        assert_eq!(batches.answer(), Some(vec![MOST_ASKS, MOST_ASKS + 1]));
+    }
+
+    #[test]
+    fn batches_keep_their_gap() {
+        let (now, gap) = (Instant::now(), Duration::from_millis(3));
+        let mut batches = Batches::<()> { gap, ..Batches::new(now) };
+        batches.push(b"one");
+        batches.push(b"two");
+        assert_eq!(batches.take(now + gap / 3), None);
+        assert_eq!(batches.take(now + gap).unwrap(), b"onetwo");
+        assert_eq!(batches.due(), None);
+    }
+
+    #[test]
+    fn a_pause_of_its_own_is_no_silence() {
+        let (now, period) = (Instant::now(), Duration::from_millis(20));
+        let mut batches = Batches::new(now);
+        batches.hold((), None);
+        batches.take(now);
+        assert_eq!(batches.tick(now + Duration::from_secs(60), period), period);
+    }
+}
