@@ -211,6 +211,13 @@ impl Cluster {
         Some(self.info(database)?["owner"].as_str()?.into())
     }
 
+    /// The addresses of those of its relays that are serving.
+    pub fn relays(&self, database: &str) -> Vec<String> {
+        let info = self.info(database).unwrap_or_default();
+        let relays = info["relays"].as_str().unwrap_or_default().split(", ");
+        relays.filter(|it| !it.is_empty() && !it.contains(' ')).map(String::from).collect()
+    }
+
     pub fn url(&self) -> &str {
         &self.url
     }

@@ -46,6 +46,7 @@ pub fn count(record: &Record, sql_records: &[sql::record::Record]) -> Vec<Count>
             Feature::OrderedIds => round.ordered_ids(),
             Feature::Feed => round.feed(),
             Feature::Migrations => round.migrations(),
+            Feature::Relays => round.relays(),
             Feature::Purges => round.purges(),
             Feature::Promotion | Feature::LostSource => round.promotion(),
         };
@@ -111,6 +112,21 @@ impl Round<'_> {
             (WELCOME, "were made during a fault", stormy.len()),
             (WELCOME, "failed, or were undone at once", tried.len() - calm.len() - stormy.len()),
             (REQUIRED, "commits were made while their database moved", self.transactions(is_beside)),
+        ]
+    }
+
+    fn relays(&self) -> Rows {
+        let relayed =
+            |is: &dyn Fn(&Transaction) -> bool| self.transactions(|t| t.answer.effort.relayed > 0 && is(t));
+        vec![
+            (REQUIRED, "commits went through a relay", relayed(&|t| t.made().is_some())),
+            (REQUIRED, "readers did", relayed(&|t| is_saved(t) && t.made().is_none())),
+            (WELCOME, "of either met a fault", relayed(&|t| is_saved(t) && self.meets_fault(t))),
+            (
+                WELCOME,
+                "had a read repeated elsewhere",
+                self.transactions(|t| t.answer.effort.repeated_reads > 0),
+            ),
         ]
     }
 

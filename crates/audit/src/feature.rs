@@ -25,6 +25,8 @@ pub enum Feature {
     Promotion,
     /// The same, but the first is killed beforehand, and comes back afterwards
     LostSource,
+    /// Every database has two relays, which get faults of their own
+    Relays,
 }
 
 impl Feature {

@@ -26,7 +26,7 @@ pub fn check(history: &History) -> Vec<String> {
         let overlaps =
             |mark: &&Mark| mark.overlaps(transaction.request.start, answer.end.unwrap_or(i64::MAX));
         // A server that is asked to stop hands its databases over, so that excuses nothing.
-        let is_fault = |mark: &&Mark| mark.kinds != ["Server:Restart"];
+        let is_fault = |mark: &&Mark| mark.kinds != ["Server:Restart"] && mark.kinds != ["Relay:Restart"];
         let marks: Vec<_> = history.record.marks.iter().filter(overlaps).filter(is_fault).collect();
         if let Some(wrong) = objection(history, transaction, failure, &marks) {
             let kinds: Vec<_> = marks.iter().flat_map(|mark| &mark.kinds).collect();

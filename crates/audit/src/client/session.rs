@@ -68,7 +68,9 @@ impl Session {
         match kept.map_or_else(|| self.open(mode), Ok) {
             Ok(db) => {
                 let maintains = transaction.request.ops.iter().any(|op| matches!(op, Op::Maintain(_)));
-                let before = (maintains || transaction.is_large()).then(|| effort(&db)).flatten();
+                let may_be_relayed = std::env::var_os("PAGEFOLD_RELAYS").is_some();
+                let before =
+                    (maintains || may_be_relayed || transaction.is_large()).then(|| effort(&db)).flatten();
                 self.attempt(&db, transaction, ending)?;
                 let reusable =
                     ending != Ending::Close && (db.is_autocommit() || db.execute_batch("ROLLBACK").is_ok());
@@ -78,6 +80,8 @@ impl Session {
                     transaction.answer.effort = Effort {
                         locked_trees: after.locked_trees - before.locked_trees,
                         online_indexes: after.online_indexes - before.online_indexes,
+                        relayed: after.relayed - before.relayed,
+                        repeated_reads: after.repeated_reads - before.repeated_reads,
                     };
                 }
                 if reusable && let Some(place) = self.place_for(transaction) {

@@ -25,6 +25,8 @@ use schedule::{Action, Episode, Fault, Target};
 const OUTAGES_LAST: Duration = Duration::from_secs(5);
 /// Clients get back to work for this long between two outages.
 const BETWEEN_OUTAGES: Duration = Duration::from_millis(700);
+/// A slow node is stopped for this long at a time.
+const SLOW_PAUSE: Duration = Duration::from_millis(45);
 /// A node runs for this long on a damaged disk that it has not given up by itself.
 const DAMAGE_LASTS: Duration = Duration::from_secs(3);
 
@@ -101,14 +103,26 @@ impl Injector {
             let owner = self.cluster.owner(databases[rng.usize(..databases.len())]);
             nodes.sort_by_key(|node| node.address != owner);
         }
+        if matches!(target, Target::Relay | Target::AllRelays) {
+            let (databases, mut relays) = (self.clients.list_databases(), Vec::new());
+            let is_found = wait_until(TIMEOUT, || {
+                relays = self.cluster.relays(databases[rng.usize(..databases.len())]);
+                nodes.iter().any(|node| node.address.as_ref().is_some_and(|it| relays.contains(it)))
+            });
+            ensure!(is_found, "no database has a relay");
+            nodes.retain(|node| node.address.as_ref().is_some_and(|it| relays.contains(it)));
+        }
         if target == Target::Clients {
             let mut databases = HashSet::new();
             nodes.retain(|node| databases.insert(node.name.split('-').next().map(str::to_owned)));
         }
         nodes.truncate(match target {
-            Target::AllServers | Target::AllEtcd | Target::AllOsds | Target::Everything | Target::Clients => {
-                nodes.len()
-            }
+            Target::AllServers
+            | Target::AllRelays
+            | Target::AllEtcd
+            | Target::AllOsds
+            | Target::Everything
+            | Target::Clients => nodes.len(),
             Target::EtcdMajority | Target::MonMajority => nodes.len() - 1,
             _ => 1,
         });
@@ -132,7 +146,10 @@ impl Injector {
             Action::Kill => signal(victims, Signal::KILL),
             Action::Restart => signal(victims, Signal::TERM),
             Action::Pause => signal(victims, Signal::STOP),
-            Action::Outage(milliseconds) => pause_repeatedly(victims, Duration::from_millis(milliseconds)),
+            Action::Outage(milliseconds) => {
+                pause_repeatedly(victims, Duration::from_millis(milliseconds), BETWEEN_OUTAGES)
+            }
+            Action::Slow => pause_repeatedly(victims, SLOW_PAUSE, SLOW_PAUSE / 9),
             Action::DamagedDisk => {
                 for node in victims {
                     self.while_unsupervised(node, |node| {
@@ -164,6 +181,13 @@ impl Injector {
                     ("client", Direction::Out)
                 };
                 let others = self.with_role(role);
+                if !others.is_empty() {
+                    self.isolation()?.partition(victims, Some(&others), direction)?;
+                }
+            }
+            Action::CutFromServers(direction) => {
+                let mut others = self.with_role("server");
+                others.retain(|other| victims.iter().all(|it| it.name != other.name));
                 if !others.is_empty() {
                     self.isolation()?.partition(victims, Some(&others), direction)?;
                 }
@@ -203,6 +227,7 @@ impl Injector {
             | Action::Restart
             | Action::EmptyDisk
             | Action::ResetConnections
+            | Action::Slow
             | Action::Outage(_) => {}
             Action::DamagedDisk | Action::DamagedInCrash => {
                 let mut health = Ok(());
@@ -219,7 +244,9 @@ impl Injector {
             Action::KeepDown => self.cluster.supervisor().signal(Signal::CONT),
             Action::OldDisk => victims.iter().try_for_each(|node| self.swap_disk(node))?,
             Action::FullDisk => limit_files(victims, None)?,
-            Action::Cut(_) | Action::CutFromEtcd | Action::SplitBrain => self.isolation()?.heal()?,
+            Action::Cut(_) | Action::CutFromServers(_) | Action::CutFromEtcd | Action::SplitBrain => {
+                self.isolation()?.heal()?
+            }
             Action::LoseAnswers => {
                 // Without the reset, the kernel would still deliver the dead server's answers.
                 signal(victims, Signal::STOP);
@@ -280,13 +307,13 @@ fn kill(node: &Node) -> Result<()> {
     Ok(())
 }
 
-fn pause_repeatedly(victims: &[Node], length: Duration) {
+fn pause_repeatedly(victims: &[Node], length: Duration, between: Duration) {
     let start = Instant::now();
     while start.elapsed() < OUTAGES_LAST {
         signal(victims, Signal::STOP);
         thread::sleep(length);
         signal(victims, Signal::CONT);
-        thread::sleep(BETWEEN_OUTAGES);
+        thread::sleep(between);
     }
 }
 

@@ -22,6 +22,8 @@ pub(crate) enum Action {
     /// A pause of exactly so many milliseconds, to end on one side or the other of a timeout. A short one comes
     /// several times in a row, since each finds the clients at other places.
     Outage(u64),
+    /// It runs for a tenth of the time, in pauses that are too short for anybody to suspect it.
+    Slow,
     EmptyDisk,
     /// It comes back with damaged files.
     DamagedDisk,
@@ -35,6 +37,8 @@ pub(crate) enum Action {
     Cut(Direction),
     /// Cut off from etcd alone, so that clients still reach an owner that is being replaced.
     CutFromEtcd,
+    /// Cut off from the other servers alone, so that clients still reach a relay that no longer hears from its owner.
+    CutFromServers(Direction),
     /// Cut off from everyone but some clients, who can reach nobody else.
     SplitBrain,
     /// Clients' requests arrive but no answer does, and then the victim is killed.
@@ -55,6 +59,10 @@ pub(crate) enum Action {
 pub(crate) enum Target {
     Server,
     AllServers,
+    /// A server that relays a database.
+    Relay,
+    /// All relays of one database.
+    AllRelays,
     EtcdLeader,
     EtcdFollower,
     /// All members but one.
@@ -77,6 +85,8 @@ pub(crate) enum Target {
 pub(crate) struct Fault(pub Action, pub Target);
 
 const CUTS: [Action; 3] = [Cut(Direction::Both), Cut(Direction::Out), Cut(Direction::In)];
+const CUTS_FROM_SERVERS: [Action; 3] =
+    [CutFromServers(Direction::Both), CutFromServers(Direction::Out), CutFromServers(Direction::In)];
 const REPLICA: [Action; 7] = [Kill, KeepDown, Restart, Pause, EmptyDisk, OldDisk, FullDisk];
 
 const DAMAGE: [Action; 2] = [DamagedDisk, DamagedInCrash];
@@ -121,13 +131,20 @@ const CATALOGUE: &[(Target, &[Action])] = &[
     (EtcdFollower, &DAMAGE),
     (Osd, &DAMAGE),
     (Mon, &DAMAGE),
+    (Relay, &[Kill, KeepDown, Restart, Pause, Slow, EmptyDisk, OldDisk, DamagedDisk]),
+    (Relay, &CUTS),
+    (Relay, &CUTS_FROM_SERVERS),
+    (Relay, &[CutFromEtcd, SplitBrain, LoseAnswers]),
+    (AllRelays, &[Kill, Pause, Slow, CutFromServers(Direction::Both)]),
+    (Server, &CUTS_FROM_SERVERS),
+    (Server, &[Slow]),
 ];
 
 impl Target {
     /// The role in `nodes.json`.
     pub fn role(self) -> &'static str {
         match self {
-            Server | AllServers | Everything => "server",
+            Server | AllServers | Relay | AllRelays | Everything => "server",
             EtcdLeader | EtcdFollower | EtcdMajority | AllEtcd => "etcd",
             Osd | AllOsds => "osd",
             Mon | MonMajority => "mon",
@@ -143,8 +160,16 @@ impl Fault {
         self.partitions() || matches!(self.0, FullDisk | ResetConnections | ClockForward | ClockBack)
     }
 
+    /// Whether it is left out of a round without relays.
+    pub fn needs_relays(self) -> bool {
+        matches!(self, Self(Slow | CutFromServers(_), _) | Self(_, Relay | AllRelays))
+    }
+
     fn partitions(self) -> bool {
-        matches!(self.0, Cut(_) | CutFromEtcd | SplitBrain | LoseAnswers | OldMajority | EmptyMajority)
+        matches!(
+            self.0,
+            Cut(_) | CutFromServers(_) | CutFromEtcd | SplitBrain | LoseAnswers | OldMajority | EmptyMajority
+        )
     }
 
     /// Whether a server's date goes back by over five minutes, as it begins or as it is lifted.
@@ -158,7 +183,7 @@ impl Fault {
 
     /// Whether it lasts until it is lifted.
     fn lasts(self) -> bool {
-        !matches!(self.0, Kill | Restart | EmptyDisk | Outage(_) | DamagedDisk | DamagedInCrash)
+        !matches!(self.0, Kill | Restart | EmptyDisk | Outage(_) | Slow | DamagedDisk | DamagedInCrash)
     }
 
     fn is_scripted(self) -> bool {

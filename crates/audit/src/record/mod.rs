@@ -83,6 +83,10 @@ pub struct Effort {
     pub locked_trees: u64,
     /// Indexes that were built while others could write their tables.
     pub online_indexes: u64,
+    /// Requests that a relay answered.
+    pub relayed: u64,
+    /// Reads that were repeated elsewhere, since a relay was silent.
+    pub repeated_reads: u64,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

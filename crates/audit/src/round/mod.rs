@@ -140,6 +140,7 @@ pub fn run(options: &Options) -> Result<()> {
     let isolation = if options.unprivileged { None } else { Some(Isolation::prepare(&folder)?) };
     let mut preload = isolation.as_ref().map(Isolation::environment).unwrap_or_default();
     preload.extend(options.force_rows.then(|| ("PAGEFOLD_FORCE_ROWS", "1".into())));
+    preload.extend(setup.has(Feature::Relays).then(|| ("PAGEFOLD_RELAYS", "2".into())));
     let start_cluster = |folder: &Path, has_folders: bool, more: &[String]| -> Result<Cluster> {
         fs::create_dir_all(folder)?;
         let arguments = [&stores(folder, setup.has(Feature::Cells), has_folders), more].concat();
@@ -210,6 +211,7 @@ impl Round<'_> {
             let is_in = |parts: &[String]| parts.iter().any(|part| fault.to_string().contains(part));
             nodes.iter().any(|node| node.role == fault.1.role())
                 && !(options.unprivileged && fault.needs_isolation())
+                && (setup.has(Feature::Relays) || !fault.needs_relays())
                 && (can_fill_disks || fault.0 != Action::FullDisk)
                 && !(setup.has_follower() && fault.sets_date_far_back())
                 && (options.only.is_empty() || is_in(&options.only))

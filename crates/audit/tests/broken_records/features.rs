@@ -299,7 +299,8 @@ fn a_promotion_loses_nothing_that_it_could_have_had_or_said_it_had() {
 fn with_index_build() -> Record {
     let mut record = right();
     let builder = &mut record.transactions[SECOND_WRITER];
-    (builder.request.start, builder.answer.effort) = (0, Effort { locked_trees: 1, online_indexes: 1 });
+    (builder.request.start, builder.answer.effort) =
+        (0, Effort { locked_trees: 1, online_indexes: 1, ..Effort::default() });
     let request = Request {
         mode: Mode::AtVersion(3),
         ops: vec![Op::CheckIntegrity],
