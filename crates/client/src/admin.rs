@@ -7,7 +7,7 @@ use pagefold_format::proof::Digest;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::fallbacks::ValidationReport;
-use pagefold_protocol::placement::ServerPlacement;
+use pagefold_protocol::placement::{RelayReport, ServerPlacement};
 use pagefold_protocol::{Answer, DatabaseSettings, Name, Request, Setting, feed};
 
 use crate::net::{Deadline, LONGEST_WORK, Network, Outcome, Remote};
@@ -300,6 +300,15 @@ impl Admin {
             _ => None,
         };
         for_each(servers, ask).into_iter().flatten().collect()
+    }
+
+    /// The relays of those of some servers' databases that have any, and whose names start with `prefix`.
+    pub fn relays(&self, servers: &[String], prefix: &str) -> Vec<(Name, Vec<RelayReport>)> {
+        let ask = |server: &str| match self.ask_server(server, Cluster::Relays(prefix.into())) {
+            Some(Ok(admin::Answer::Relays(databases))) => databases,
+            _ => Vec::new(),
+        };
+        for_each(servers, ask).concat()
     }
 
     /// `None` if it can't be reached.

@@ -102,6 +102,8 @@ pub enum Cluster {
     AnnounceCopy(Name),
     /// Asks for the names of the pack stores, with no secret in them.
     PackStores,
+    /// Names the relays of those of this one server's databases that are in the token's scope, and whose names start with this.
+    Relays(String),
 }
 
 impl Cluster {
@@ -280,6 +282,8 @@ pub enum Answer {
     Unfinished(crate::storage::Report, Vec<String>),
     /// For `ExactTables`.
     ExactTables(ExactTables),
+    /// For `Relays`. A database that has none is left out.
+    Relays(Vec<(Name, Vec<crate::placement::RelayReport>)>),
 }
 
 /// The tables that keep exact ids, though a database's others have loose ones.

@@ -58,3 +58,25 @@ impl RelayList {
     /// A server repeats it this often to a client that is at work.
     pub const REPEATED_EVERY: Duration = Duration::from_secs(5);
 }
+
+/// What an operator is told of a relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayReport {
+    /// Its address.
+    pub address: String,
+    /// As the owner sees it.
+    pub state: PostState,
+    /// What the database takes of it, if it has reported that.
+    pub cores: Option<f32>,
+}
+
+/// How far a relay has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PostState {
+    /// It has yet to attach to the owner, or to do so again.
+    Warming,
+    /// Clients are told of it.
+    Serving,
+    /// They no longer are, and it ends the transactions that it has.
+    Leaving,
+}

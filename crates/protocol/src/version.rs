@@ -49,7 +49,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Cluster(crate::admin::Cluster::Region(
                 region::Request::Attest(_) | region::Request::Attested,
             )) => ProtocolVersion::V7,
-            Self::CompareVia(..) => ProtocolVersion::V7,
+            Self::CompareVia(..) | Self::Cluster(crate::admin::Cluster::Relays(_)) => ProtocolVersion::V7,
             Self::Manage(_, Manage::SetExactTables(_) | Manage::ExactTables) => ProtocolVersion::V7,
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
             Self::Counted(_, change) => change.uncounted::<T>().since(),
@@ -100,6 +100,7 @@ impl Answer {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
         match self {
+            Self::Admin(crate::admin::Answer::Relays(_)) => ProtocolVersion::V7,
             Self::ComparedBy(..) | Self::Relays(..) => ProtocolVersion::V7,
             Self::Admin(crate::admin::Answer::Unfinished(..)) => ProtocolVersion::V7,
             Self::Admin(crate::admin::Answer::Region(region::Answer::Attested(_))) => ProtocolVersion::V7,

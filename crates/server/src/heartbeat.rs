@@ -1,5 +1,7 @@
 //! What a server finds out about itself, and tells the cluster.
 
+mod relay_load;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use self::relay_load::RelayLoad;
 use crate::gauge::Gauge;
 use crate::groups::Groups;
 use crate::identity;
@@ -14,6 +17,7 @@ use crate::members::cache::OwnCache;
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::owner_table::OwnerTable;
 use crate::placement::{Assessor, Headroom, Report, Server, ServerKey, Strain, Usage, host};
+use crate::served::Served;
 
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A report names no more databases than this, so that its size does not depend on their number.
@@ -31,6 +35,7 @@ pub struct Heartbeat {
     /// Held while reporting, so that a heartbeat cannot put back a server that has left.
     reporting: tokio::sync::Mutex<()>,
     assessment: Mutex<(Assessor, Option<Headroom>)>,
+    relay_load: Mutex<RelayLoad>,
 }
 
 /// See [`Report::follows`].
@@ -57,6 +62,7 @@ impl Heartbeat {
             gauge: gauge.into(),
             reporting,
             assessment,
+            relay_load: Mutex::default(),
         }
     }
 
@@ -67,6 +73,11 @@ impl Heartbeat {
 
     pub fn strain(&self) -> Strain {
         self.assessment.lock().1.map_or(Strain::Calm, |it| it.strain)
+    }
+
+    /// The cores that other programs leave it, once that has been measured.
+    pub fn supply(&self) -> Option<f32> {
+        self.assessment.lock().1.map(|it| it.supply)
     }
 
     /// What other programs leave it, if the last second gave no sign of strain.
@@ -84,8 +95,12 @@ impl Heartbeat {
                 .map(|entry| entry.tracker.lock().demand(&entry.owner, self.groups.number_of(entry.id()))),
         );
         databases.sort_by(|one, other| other.cores.total_cmp(&one.cores));
-        let load = databases.iter().fold(0.0, |sum, it| sum + it.cores);
-        let traffic = databases.iter().fold(0.0, |sum, it| sum + it.traffic);
+        let relayed = self.relay_load.lock().report();
+        let parts = databases
+            .iter()
+            .map(|it| (it.cores, it.traffic))
+            .chain(relayed.iter().map(|it| (it.cores, it.traffic)));
+        let (load, traffic) = parts.fold((0.0, 0.0), |sums, it| (sums.0 + it.0, sums.1 + it.1));
         let bytes = databases.iter().filter(|it| it.is_in_use).map(|it| it.bytes).sum();
         let key = ServerKey::new(self.members.home.number, &self.address);
         // However idle they are, the planner must hear of those that belong elsewhere.
@@ -103,6 +118,7 @@ impl Heartbeat {
             leads: leads.iter().map(|group| group.number).collect(),
             databases,
             follows: Vec::new(),
+            relayed,
         };
         Server {
             key,
@@ -144,21 +160,22 @@ impl Heartbeat {
         self.members.leave(&self.address).await
     }
 
-    /// Measures the server and its databases until it is cancelled.
-    pub async fn keep_measuring(&self) {
+    /// Measures the server and its databases, and those that it relays, until it is cancelled.
+    pub async fn keep_measuring(&self, relayed: impl Fn() -> Vec<Arc<Served>>) {
         let mut since = Instant::now();
         loop {
             sleep(MEASURE_EVERY).await;
-            self.take_stock(std::mem::replace(&mut since, Instant::now()).elapsed());
+            self.take_stock(std::mem::replace(&mut since, Instant::now()).elapsed(), &relayed());
         }
     }
 
-    fn take_stock(&self, period: Duration) {
+    fn take_stock(&self, period: Duration, relayed: &[Arc<Served>]) {
+        let relaying = self.relay_load.lock().look(relayed);
         let (usage, entries) = (self.gauge.lock()(), self.owners.lively_entries());
         let worked: Duration = entries.iter().map(|entry| entry.tracker.lock().new_work(&entry.owner)).sum();
-        let worked = worked.div_duration_f32(period);
+        let worked = (worked + relaying.0).div_duration_f32(period);
         let bytes: u64 = entries.iter().map(|entry| entry.tracker.lock().new_bytes(&entry.owner)).sum();
-        let traffic = bytes as f32 / period.as_secs_f32();
+        let traffic = (bytes + relaying.1) as f32 / period.as_secs_f32();
         let overhead = usage.map_or(1.0, |usage| self.assessment.lock().0.overhead(usage, worked, traffic));
         let was_late = self.groups.conditions().lag.take_punctual_time() < period * 2 / 3;
         let (before, after) = {
@@ -168,6 +185,7 @@ impl Heartbeat {
         };
         let is_at_ease = self.assessment.lock().0.is_at_ease();
         entries.iter().for_each(|entry| entry.weigh(period, overhead, is_at_ease));
+        self.relay_load.lock().weigh(period, overhead);
 
         let [was_strained, is_strained] = [before, after].map(|strain| strain > Some(Strain::Calm));
         self.groups.conditions().lag.expect_delays(self.assessment.lock().0.is_crowded_out());

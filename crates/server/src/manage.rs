@@ -87,6 +87,13 @@ impl Node {
                 let reports = stream::iter(owners).map(|owner| async move { owner.usage().await });
                 admin::Answer::Usage(reports.buffered(REPORTS_AT_ONCE).collect().await)
             }
+            Cluster::Relays(prefix) => {
+                let mut relayed = self.relayed_databases();
+                relayed.retain(|(name, _)| {
+                    name.as_str().starts_with(&prefix) && grant.databases.covers(name.as_str())
+                });
+                admin::Answer::Relays(relayed)
+            }
             Cluster::Watch(watch) => admin::Answer::Heads(self.watch(grant, watch).await?),
             Cluster::Placement => admin::Answer::Placement(self.placement()),
             Cluster::Examine { .. } if !grant.databases.is_everything() => {

@@ -32,6 +32,7 @@ use crate::node::Node;
 use crate::overload::Work;
 use crate::owner::Owner;
 use crate::refusal;
+use crate::roster::{Part, PostState};
 use crate::stages::StageMetrics;
 
 type Figure<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
@@ -135,12 +136,21 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
     };
     let databases = Vec::from_iter(node.owners.serving().into_iter().map(labelled));
     let mut registry = Registry::with_prefix("pagefold");
+    let relayed = node.relayed_databases();
+    let relays = |state| relayed.iter().flat_map(|(_, relays)| relays).filter(|it| it.state == state).count();
     let gauges = [
         ("healthy", "Whether the server is fit to own databases", node.describe().is_ok().into()),
         ("databases", "Databases that it owns", databases.len()),
         ("requests_per_second", "Its load at its last report to the cluster", node.heartbeat.load() as usize),
         ("client_bytes", "Memory held for connections and requests", node.tenants.everything.budget.used()),
         ("set_aside", "Databases that it could not open, and has set aside", node.quarantine.count()),
+        (
+            "relayed_databases",
+            "Databases of other servers that it is a relay of",
+            node.rosters.databases(Part::Relay).len(),
+        ),
+        ("relays", "Relays that are serving its own databases", relays(PostState::Serving)),
+        ("warming_relays", "Those that have yet to attach, or to do so again", relays(PostState::Warming)),
         ("standbys", "Databases of other servers that it follows", node.standbys.follows().len()),
     ];
     for (name, help, value) in gauges {

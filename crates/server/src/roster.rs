@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pagefold_format::DatabaseId;
+pub use pagefold_protocol::placement::PostState;
 use pagefold_protocol::placement::{ListedRelay, RelayList};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -32,16 +33,6 @@ pub struct Post {
     /// As in [`ListedRelay`].
     pub fault_domain: u32,
     pub state: PostState,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PostState {
-    /// It has yet to attach to the owner, or to do so again.
-    Warming,
-    /// Clients are told of it.
-    Serving,
-    /// They no longer are, and it ends the transactions that it has.
-    Leaving,
 }
 
 impl Roster {
@@ -98,6 +89,11 @@ impl Rosters {
         let all = self.0.read();
         let kept = all.range((database, Part::Owner)..=(database, Part::Relay));
         kept.map(|(_, roster)| roster).max_by_key(|it| it.edition).filter(|it| it.edition > 0).cloned()
+    }
+
+    /// The databases in which this server has a part.
+    pub fn databases(&self, part: Part) -> Vec<DatabaseId> {
+        self.0.read().keys().filter(|(_, it)| *it == part).map(|(database, _)| *database).collect()
     }
 
     /// The list that is due to a connection which is using a database, if one is.

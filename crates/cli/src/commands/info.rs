@@ -1,4 +1,5 @@
 use pagefold_client::{Info, Name};
+use pagefold_protocol::placement::{PostState, RelayReport};
 use serde_json::json;
 
 use crate::options::admin;
@@ -31,6 +32,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let storage = storage.as_ref();
     let cells =
         storage.map(|it| Vec::from_iter(it.cells.iter().map(|(cell, _)| cell.to_string())).join(", "));
+    let relayed = admin.relays(std::slice::from_ref(&owner), args.name.as_str());
+    let relays = relayed.iter().find(|(name, _)| *name == args.name).map(|(_, relays)| in_words(relays));
     args.format.record(json!({
         "name": listing.name,
         "id": listing.id.to_string(),
@@ -52,9 +55,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "held_until": hold.map(output::time),
         "stored": stored_bytes,
         "owner": owner,
+        "relays": relays,
         "epoch": epoch,
         "group": listing.group,
         "cell": storage.map(|it| it.cell),
         "packs_in_cells": cells,
     }))
+}
+
+fn in_words(relays: &[RelayReport]) -> String {
+    let words = |RelayReport { address, state, .. }: &RelayReport| match state {
+        PostState::Warming => format!("{address} (warming)"),
+        PostState::Serving => address.clone(),
+        PostState::Leaving => format!("{address} (leaving)"),
+    };
+    Vec::from_iter(relays.iter().map(words)).join(", ")
 }

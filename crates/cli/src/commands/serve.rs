@@ -73,9 +73,10 @@ pub struct Args {
     /// The id from which to number this process's leases, so that the supervisor can revoke them once it has ended
     #[arg(long, env = "PAGEFOLD_FIRST_LEASE", hide = true, requires = "supervisor")]
     first_lease: Option<u64>,
-    /// Give each database that is in use this many relays, whatever its load; 0 for none at all
-    #[arg(long, value_name = "COUNT", env = "PAGEFOLD_RELAYS", value_parser = clap::value_parser!(u8).range(..=64))]
-    relays: Option<u8>,
+    // `RelayCount` says what `auto` gains, and why it is not yet the default.
+    /// Give each database that is in use this many relays, whatever its load; or with `auto`, as many as its load needs
+    #[arg(long, value_name = "COUNT|auto", env = "PAGEFOLD_RELAYS", value_parser = relay_count)]
+    relays: Option<RelayCount>,
     // 0 turns waiting off, so that a seeded test can pause a writer and validation meets more collisions. No
     // gain in speed is claimed. It is not the default because writers then conflict where they could have
     // waited. Use it in such tests. See journal/serial-replay.md.
@@ -103,6 +104,15 @@ pub struct Args {
     metrics: Option<String>,
     #[command(flatten)]
     security: security::Options,
+}
+
+fn relay_count(text: &str) -> anyhow::Result<RelayCount> {
+    match text.parse() {
+        Ok(count @ ..=64) => Ok(RelayCount::Fixed(count)),
+        _ if text == "auto" => Ok(RelayCount::ByLoad),
+        _ if text.is_empty() => Ok(RelayCount::default()),
+        _ => anyhow::bail!("write a number up to 64, or auto"),
+    }
 }
 
 fn turn_lease(text: &str) -> anyhow::Result<Duration> {
@@ -147,7 +157,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         server.examine_with(examiner(surroundings, server.address().into(), warning));
         metrics.map(|address| server.monitor(address, add_metrics)).transpose()?;
         rack.into_iter().for_each(|rack| server.set_rack(rack));
-        relays.into_iter().for_each(|count| server.set_relay_count(RelayCount::Fixed(count.into())));
+        relays.into_iter().for_each(|count| server.set_relay_count(count));
         link_speed.into_iter().for_each(|speed| server.set_link_speed(speed.as_u64()));
         first_lease.into_iter().for_each(|id| server.set_first_lease(id));
         if let Some(socket) = probe_socket {

@@ -1,10 +1,11 @@
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use console::Term;
 use pagefold_client::usage::{Load, Usage, Usages};
 use pagefold_client::{Admin, Error, Name};
 use pagefold_format::words::printable;
+use pagefold_protocol::placement::{PostState, RelayReport};
 use serde_json::{Value, json};
 
 use super::usage::Figure;
@@ -62,6 +63,7 @@ pub struct Sample {
     databases: Usages,
     /// Each one's cores, and why it is where it is.
     placed: HashMap<Name, (f32, Option<String>)>,
+    relays: HashMap<Name, Vec<RelayReport>>,
     /// The servers that want relief.
     overloaded: Vec<String>,
 }
@@ -84,7 +86,10 @@ impl Sample {
             let kept = it.is_assigned.then(|| "kept here by `move`".to_owned());
             (it.name, (it.cores, it.why.into_iter().chain(kept).reduce(|why, kept| format!("{why}; {kept}"))))
         });
-        Ok(Self { taken: Instant::now(), databases, placed: placed.collect(), overloaded })
+        let (taken, owners) =
+            (Instant::now(), BTreeSet::from_iter(databases.values().map(|(it, _)| it.clone())));
+        let relays = admin.relays(&Vec::from_iter(owners), pattern.prefix()).into_iter().collect();
+        Ok(Self { taken, databases, placed: placed.collect(), relays, overloaded })
     }
 
     /// A row for each database, the busiest first.
@@ -98,7 +103,13 @@ impl Sample {
                 seconds,
             );
             let (cores, why) = self.placed.get(&after.activity.name).cloned().unzip();
-            row["cores"] = json!(cores.map(|cores| (f64::from(cores) * 100.0).round() / 100.0));
+            let hundredths = |cores: f32| (f64::from(cores) * 100.0).round() / 100.0;
+            row["cores"] = json!(cores.map(hundredths));
+            let relays = self.relays.get(&after.activity.name);
+            row["relays"] =
+                json!(relays.map(|all| all.iter().filter(|it| it.state == PostState::Serving).count()));
+            row["relay_cores"] =
+                json!(relays.map(|all| hundredths(all.iter().filter_map(|it| it.cores).sum())));
             row["overloaded"] = self.overloaded.contains(server).into();
             row["placed"] = json!(why);
             row

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Member;
-use crate::placement::Report;
+use crate::placement::{Relayed, Report};
 
 /// The load by which version 4 knows a starved server.
 const STARVED_LOAD: u64 = u64::MAX;
@@ -29,6 +29,16 @@ pub struct StoredMember {
     since_version_5: Trailing<Load>,
     #[serde(default, skip_serializing_if = "Trailing::is_absent")]
     keyring: Trailing<KeyringSummary>,
+    /// Only a relay has it, and there is none before the upgrade to version 7 is complete.
+    #[serde(default, skip_serializing_if = "Trailing::is_absent")]
+    since_version_7: Trailing<Relaying>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Relaying {
+    /// If not, the field before only keeps its place.
+    has_keyring: bool,
+    relayed: Vec<Relayed>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,7 +81,10 @@ impl From<Member> for StoredMember {
     fn from(
         Member { address, load, is_starved, databases, reported, version, report, keyring }: Member,
     ) -> Self {
-        let report = Arc::unwrap_or_clone(report);
+        let mut report = Arc::unwrap_or_clone(report);
+        let relaying =
+            Relaying { has_keyring: keyring.is_some(), relayed: std::mem::take(&mut report.relayed) };
+        let is_relay = !relaying.relayed.is_empty();
         Self {
             address,
             load: if is_starved { STARVED_LOAD } else { load },
@@ -82,20 +95,44 @@ impl From<Member> for StoredMember {
                 version >= ProtocolVersion::V5,
                 Load { load, is_starved, report },
             ),
-            keyring: keyring.map_or(Trailing::Absent, Trailing::Present),
+            keyring: Trailing::when(
+                keyring.is_some() || is_relay,
+                keyring.unwrap_or(KeyringSummary {
+                    hash: [0; 8],
+                    has_revocations: false,
+                    is_outdated: false,
+                }),
+            ),
+            since_version_7: Trailing::when(is_relay, relaying),
         }
     }
 }
 
 impl From<StoredMember> for Member {
     fn from(
-        StoredMember { address, load, databases, reported, version, since_version_5, keyring }: StoredMember,
+        StoredMember {
+            address,
+            load,
+            databases,
+            reported,
+            version,
+            since_version_5,
+            keyring,
+            since_version_7,
+        }: StoredMember,
     ) -> Self {
         let is_starved = load == STARVED_LOAD;
         let older = Load { load: if is_starved { 0 } else { load }, is_starved, report: Report::default() };
-        let (Load { load, is_starved, report }, version) =
+        let (Load { load, is_starved, mut report }, version) =
             (since_version_5.or(older), version.or(ProtocolVersion::V2));
-        let keyring = if let Trailing::Present(keyring) = keyring { Some(keyring) } else { None };
+        let Relaying { has_keyring, relayed } =
+            since_version_7.or(Relaying { has_keyring: true, relayed: Vec::new() });
+        let keyring = if let (Trailing::Present(keyring), true) = (keyring, has_keyring) {
+            Some(keyring)
+        } else {
+            None
+        };
+        report.relayed = relayed;
         Self { address, load, is_starved, databases, reported, version, report: report.into(), keyring }
     }
 }
@@ -106,6 +143,24 @@ mod tests {
 
     /// The fields that version 4 has.
     type OfVersion4 = (String, u64, u64, Timestamp, ProtocolVersion);
+
+    #[test]
+    fn a_relay_reports_its_load_with_or_without_a_keyring() {
+        let bytes = postcard::to_stdvec::<OfVersion4>(&("a".into(), 1, 2, Timestamp(3), ProtocolVersion::V4));
+        let relayed = vec![Relayed { id: pagefold_format::DatabaseId(4), cores: 0.5, traffic: 6.0 }];
+        for keyring in
+            [None, Some(KeyringSummary { hash: [7; 8], has_revocations: false, is_outdated: true })]
+        {
+            let member = Member {
+                version: ProtocolVersion::V7,
+                report: Report { relayed: relayed.clone(), ..Report::default() }.into(),
+                keyring,
+                ..postcard::from_bytes(bytes.as_ref().unwrap()).unwrap()
+            };
+            let read: Member = postcard::from_bytes(&postcard::to_stdvec(&member).unwrap()).unwrap();
+            assert_eq!(format!("{read:?}"), format!("{member:?}"));
+        }
+    }
 
     #[test]
     fn each_version_sees_that_a_server_of_the_other_is_starved() {

@@ -45,7 +45,7 @@ use crate::region::Region;
 use crate::relay::Relays;
 use crate::restarts::Restarts;
 use crate::retirement::keep_deleting_late_copies;
-use crate::roster::Rosters;
+use crate::roster::{Part, Rosters};
 use crate::seeding::Seeder;
 use crate::tenant::Tenants;
 use crate::trusted_clock::Clocks;
@@ -274,6 +274,11 @@ impl Node {
             let followed = self.standbys.follows().into_iter().filter_map(|(id, _)| groups.known(id));
             followed.chain([self.members.home.clone()]).collect()
         };
+        let relayed = || {
+            let uplinks =
+                self.rosters.databases(Part::Relay).into_iter().filter_map(|it| self.relays.uplink(it));
+            uplinks.map(|it| it.served.clone()).collect()
+        };
         let chores = [
             ("upgrade", upgrader.keep_trying().boxed()),
             ("action_log", self.actions.keep_archiving().boxed()),
@@ -281,8 +286,11 @@ impl Node {
             ("recent_changes", recent_changes::keep_bounding(owners).boxed()),
             ("heartbeat", self.keep_reporting().boxed()),
             ("news", self.heartbeat.keep_telling_news(|| self.standbys.follows()).boxed()),
-            ("headroom", self.heartbeat.keep_measuring().boxed()),
-            ("planner", self.planner.keep_planning(archive.pack_store()).boxed()),
+            ("headroom", self.heartbeat.keep_measuring(relayed).boxed()),
+            (
+                "planner",
+                self.planner.keep_planning(archive.pack_store(), &self.handovers.relay_count).boxed(),
+            ),
             ("arrivals", keep_reading_arrivals(groups, owners).boxed()),
             ("orphans", self.keep_patrolling().boxed()),
             ("logs", self.keep_logs_moving().boxed()),

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use pagefold_protocol::Name;
 use pagefold_protocol::admin::NodeStatus;
-use pagefold_protocol::placement::{DatabasePlacement, ServerPlacement};
+use pagefold_protocol::placement::{DatabasePlacement, PostState, RelayReport, ServerPlacement};
 
 use crate::members::{Member, STALE};
 use crate::node::Node;
 use crate::placement::Strain;
+use crate::roster::{Part, Post};
 
 /// `status` mentions the last database to come for this long.
 const NEWS_FOR: Duration = Duration::from_secs(3600);
@@ -33,6 +35,24 @@ impl Node {
         }
     }
 
+    /// Those of this server's databases that have relays.
+    pub fn relayed_databases(&self) -> Vec<(Name, Vec<RelayReport>)> {
+        let of = |database| {
+            let report = |Post { address, home, state, .. }: &Post| {
+                let pool = self.groups.numbered(*home).map(|it| self.members.known_servers(&it));
+                let server = pool.into_iter().flatten().find(|it| it.address == *address);
+                RelayReport {
+                    address: address.clone(),
+                    state: *state,
+                    cores: server.map(|it| it.relaying(database)),
+                }
+            };
+            let name = self.owner(database)?.ownership().listing.name.clone();
+            Some((name, self.rosters.get(database)?.posts.iter().map(report).collect()))
+        };
+        self.rosters.databases(Part::Owner).into_iter().filter_map(of).collect()
+    }
+
     /// A row for `status` that names those of all servers that are overloaded. They are up, so it is not a failure.
     pub fn warning_of_overload(&self, all: &[Member]) -> Option<NodeStatus> {
         let is_overloaded = |it: &&Member| {
@@ -55,6 +75,18 @@ impl Node {
             format!("databases: {}, requests a second: {}", databases.len(), self.heartbeat.load());
         if let Some(capacity) = capacity {
             words += &format!(", cores: {load:.2} of {capacity:.2}");
+        }
+        let relayed = self.relayed_databases();
+        let serving =
+            |relays: &[RelayReport]| relays.iter().filter(|it| it.state == PostState::Serving).count();
+        if let Some((name, relays)) = relayed.iter().max_by_key(|(_, relays)| relays.len()) {
+            words += &format!("; {name} has relays: {} of {} serving", serving(relays), relays.len());
+        }
+        if relayed.len() > 1 {
+            words += &format!("; others with relays: {}", relayed.len() - 1);
+        }
+        if let count @ 1.. = self.rosters.databases(Part::Relay).len() {
+            words += &format!("; databases that it relays: {count}");
         }
         match (
             self.heartbeat.strain(),

@@ -12,8 +12,10 @@ use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
 use pagefold_store::PackStore;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::RelayCount;
 use super::inbox::{self, Subject};
 use crate::groups::{Group, Groups};
 use crate::manage::pack_store_trouble;
@@ -51,10 +53,11 @@ pub struct Planner {
 
 impl Planner {
     /// Plans for this server's pool whenever that falls to it, until it is cancelled.
-    pub async fn keep_planning(&self, packs: &dyn PackStore) {
+    pub async fn keep_planning(&self, packs: &dyn PackStore, relay_count: &Mutex<RelayCount>) {
         let (mut plan, began) = (Plan::default(), Instant::now());
         loop {
             sleep(PLAN_EVERY).await;
+            plan.spares_leaders = *relay_count.lock() == RelayCount::ByLoad;
             if self.is_in_charge()
                 && let Err(refusal) = self.plan_once(&mut plan, began.elapsed(), packs).await
             {

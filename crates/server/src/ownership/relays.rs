@@ -18,7 +18,8 @@ use super::{Handovers, OwnershipRecord};
 use crate::members::{HEARTBEAT, LONGEST_BEAT};
 use crate::node::Node;
 use crate::owner_table::OwnerEntry;
-use crate::placement::{Server, relaying};
+use crate::placement::Server;
+use crate::placement::relaying::{self, Change, Field, Sizer};
 use crate::roster::{Kept, Part, Post, PostState, Roster, Rosters};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
@@ -38,15 +39,25 @@ const TO_DRAIN: Duration = Duration::from_secs(5);
 const AVOIDED_FOR: Duration = Duration::from_secs(120);
 /// When many databases come into use at once, so many get their first relays at each review.
 const NEW_AT_ONCE: usize = 2;
+/// How many other pools are looked at.
+const LENDERS: usize = 3;
 
 /// How many relays a server gives its databases.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RelayCount {
-    /// No relays.
-    #[default]
-    None,
     /// So many for each that is in use, whatever its load.
     Fixed(usize),
+    /// As many as each one's load needs.
+    ByLoad,
+}
+
+impl Default for RelayCount {
+    /// `ByLoad` lets one database outgrow a small machine, and keeps busy owners off the machines of etcd's leaders. It is off
+    /// because relays have yet to be checked by somebody who did not write them, and on separate machines. Make it the default
+    /// then. Until then, turn it on where a database overloads the largest machine. See journal/placing-relays.md.
+    fn default() -> Self {
+        Self::Fixed(0)
+    }
 }
 
 /// What an owner remembers of one database's relays.
@@ -58,6 +69,11 @@ struct Team<'a> {
     watches: BTreeMap<String, Watch>,
     avoided: BTreeMap<String, Instant>,
     formed: Instant,
+    sizer: Sizer,
+    /// How many it is to have, once it has read how many it has.
+    wanted: Option<usize>,
+    /// Pools whose servers are considered too, since those of its own had no room, and when they were drawn.
+    lenders: (Vec<u16>, Option<Instant>),
 }
 
 /// The times of one post.
@@ -79,18 +95,23 @@ pub async fn keep_relays(handovers: &Handovers, rosters: &Rosters) {
     let (mut teams, planner) = (BTreeMap::<DatabaseId, Team<'_>>::new(), &handovers.planner);
     loop {
         sleep(REVIEW_EVERY).await;
-        teams.retain(|_, team| team.entry.is_serving() && !team.is_disbanded());
+        let count = *handovers.relay_count.lock();
+        teams.retain(|_, team| {
+            team.entry.is_serving()
+                && (team.roster != Some(None) || may_need_relays(handovers, count, &team.entry))
+        });
         let is_possible = planner.has_fast_failover()
             && planner.groups.upgrade().is_complete(ProtocolVersion::V7)
             && handovers.owners.accepting().is_ok();
         if !is_possible {
             continue;
         }
-        let (count, mut new) = (*handovers.relay_count.lock(), 0..NEW_AT_ONCE);
+        let mut new = 0..NEW_AT_ONCE;
         for entry in handovers.owners.lively_entries() {
             // The last owner's relays come by themselves.
             if !teams.contains_key(&entry.id())
-                && (!attached(&entry).is_empty() || first_count(count, &entry) > 0 && new.next().is_some())
+                && (!attached(&entry).is_empty()
+                    || may_need_relays(handovers, count, &entry) && new.next().is_some())
             {
                 teams.extend(
                     rosters.keep(entry.id(), Part::Owner).map(|it| (entry.id(), Team::new(entry, it))),
@@ -110,22 +131,24 @@ fn attached(entry: &OwnerEntry) -> Vec<String> {
     entry.owner.trunks.relays()
 }
 
-/// How many relays a database should get, if it has none.
-fn first_count(count: RelayCount, entry: &OwnerEntry) -> usize {
+/// Whether a database that has no relays may be about to get some.
+fn may_need_relays(handovers: &Handovers, count: RelayCount, entry: &OwnerEntry) -> bool {
     match count {
-        RelayCount::Fixed(count) if entry.tracker.lock().was_asked_lately() => count,
-        RelayCount::Fixed(_) | RelayCount::None => 0,
+        RelayCount::Fixed(count) => count > 0 && entry.tracker.lock().was_asked_lately(),
+        RelayCount::ByLoad => {
+            let load = {
+                let tracker = entry.tracker.lock();
+                (tracker.load() as f32, tracker.cores())
+            };
+            handovers.heartbeat.supply().is_some_and(|supply| relaying::is_candidate(load, supply))
+        }
     }
 }
 
 impl<'a> Team<'a> {
     fn new(entry: Arc<OwnerEntry>, kept: Kept<'a>) -> Self {
-        let (roster, watches, avoided) = Default::default();
-        Self { entry, kept, roster, watches, avoided, formed: Instant::now() }
-    }
-
-    fn is_disbanded(&self) -> bool {
-        self.roster == Some(None) && self.formed.elapsed() > REPLACED_AFTER
+        let (roster, watches, avoided, sizer, wanted, lenders) = Default::default();
+        Self { entry, kept, roster, watches, avoided, formed: Instant::now(), sizer, wanted, lenders }
     }
 
     async fn review(&mut self, handovers: &Handovers, count: RelayCount) -> Result<(), Refusal> {
@@ -137,10 +160,11 @@ impl<'a> Team<'a> {
             None => key.get().await?,
         };
         let mut posts = old.iter().flat_map(|it| it.posts.clone()).collect::<Vec<_>>();
+        self.wanted = self.wanted.or(Some(staying(&posts).len()));
         posts.retain(|it| it.address != planner.address);
 
         let mut homes = Vec::from_iter(posts.iter().map(|it| it.home));
-        homes.extend([group.number, planner.members.home.number]);
+        homes.extend([group.number, planner.members.home.number].iter().chain(&self.lenders.0));
         let servers = planner.servers_of(homes, HEARTBEAT).await;
         let attached = attached(&self.entry);
         // After an outage of the commit store nobody has reported lately, and that says nothing of a relay.
@@ -212,41 +236,64 @@ impl<'a> Team<'a> {
         count: RelayCount,
         servers: &[Server],
     ) {
-        let staying = |posts: &[Post]| {
-            let stays = |it: &&Post| it.state != PostState::Leaving;
-            Vec::from_iter(posts.iter().filter(stays).map(|it| it.address.clone()))
-        };
-        let present = staying(posts).len();
-        let wanted = match first_count(count, &self.entry) {
-            // A new owner has yet to be asked anything.
-            0 if self.formed.elapsed() < LONGEST_BEAT => present,
-            wanted => wanted,
-        };
-        if wanted == present {
-            return;
+        let (present, groups) = (staying(posts), &handovers.planner.groups);
+        let wanted = self.wanted.get_or_insert_default();
+        if let RelayCount::Fixed(count) = count {
+            if self.entry.tracker.lock().was_asked_lately() {
+                *wanted = count;
+            } else if self.formed.elapsed() > LONGEST_BEAT {
+                // Not sooner, since a new owner has yet to be asked anything.
+                *wanted = 0;
+            }
+            if *wanted == present.len() {
+                return;
+            }
         }
         self.avoided.retain(|_, since| since.elapsed() < AVOIDED_FOR);
-        let group = handovers.planner.groups.number_of(self.entry.id());
-        let demand = self.entry.tracker.lock().demand(&self.entry.owner, group);
+        let demand = self.entry.tracker.lock().demand(&self.entry.owner, groups.number_of(self.entry.id()));
         let (owner, avoided) = (handovers.heartbeat.server(), Vec::from_iter(self.avoided.keys().cloned()));
-        let field = relaying::Field { demand: &demand, owner: &owner, servers, avoided: &avoided };
-        for _ in present..wanted {
+        let field = Field { demand: &demand, owner: &owner, servers, avoided: &avoided };
+        let mut leave = |posts: &mut [Post], address: &str| {
+            for post in posts.iter_mut().filter(|it| it.address == address) {
+                post.state = PostState::Leaving;
+                self.watches.insert(post.address.clone(), Watch::new(true));
+            }
+        };
+        if count == RelayCount::ByLoad {
+            let is_warming = posts.iter().any(|it| it.state == PostState::Warming);
+            match self.sizer.next(self.formed.elapsed(), &field, &present, is_warming) {
+                Some(Change::Resize(count)) => *wanted = count,
+                Some(Change::Replace(address)) => leave(posts, &address),
+                None => {}
+            }
+        }
+        for _ in *wanted..present.len() {
+            field.best_to_remove(&staying(posts)).inspect(|address| leave(posts, address));
+        }
+        while staying(posts).len() < *wanted {
             let taken = Vec::from_iter(posts.iter().map(|it| it.address.clone()));
-            posts.extend(field.best_to_add(&taken).map(|server| Post {
+            let is_fit = |it: &&Server| count != RelayCount::ByLoad || field.has_room(it);
+            let Some(server) = field.best_to_add(&taken).filter(is_fit) else {
+                if self.lenders.1.is_none_or(|since| since.elapsed() > HEARTBEAT) {
+                    self.lenders =
+                        (fastrand::choose_multiple(groups.numbers(), LENDERS), Some(Instant::now()));
+                }
+                return;
+            };
+            posts.push(Post {
                 address: server.address.clone(),
                 home: server.key.home,
                 fault_domain: xxh3_64(server.fault_domain().as_bytes()) as u32,
                 state: PostState::Warming,
-            }));
+            });
         }
-        for _ in wanted..present {
-            let worst = field.best_to_remove(&staying(posts)).cloned();
-            if let Some(post) = posts.iter_mut().find(|it| Some(&it.address) == worst.as_ref()) {
-                post.state = PostState::Leaving;
-                self.watches.insert(post.address.clone(), Watch::new(true));
-            }
-        }
+        self.lenders = Default::default();
     }
+}
+
+/// The addresses of those that are not leaving.
+fn staying(posts: &[Post]) -> Vec<String> {
+    posts.iter().filter(|it| it.state != PostState::Leaving).map(|it| it.address.clone()).collect()
 }
 
 /// Relays a database for as long as its roster names this server. It returns at once if that is being done already.

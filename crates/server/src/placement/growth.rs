@@ -52,9 +52,12 @@ impl Round<'_> {
         // Between small machines, room changes too often.
         let may_go_to_equal = cores > 1.0 && demand.stay >= SHORTEST_STAY / 3;
         let gain = if demand.cores >= 1.0 { WORTH_A_MOVE_OF_THE_BUSIEST } else { WORTH_A_MOVE };
+        let leaves_leader = self.spares_leaders && cores <= 1.0 && !here.server.report.leads.is_empty();
         let suits = |there: &Account<'_>| {
-            (there.server.cores() > cores || there.server.cores() == cores && may_go_to_equal)
-                && there.room() >= gain * (here.room() + demand.cores + freed)
+            let is_roomier = (there.server.cores() > cores
+                || there.server.cores() == cores && may_go_to_equal)
+                && there.room() >= gain * (here.room() + demand.cores + freed);
+            (is_roomier || leaves_leader && there.server.report.leads.is_empty())
                 && there.fullness_with(demand, 1.0) <= here.fullness().max(ROOMY)
         };
         let cost = |there: &Account<'_>| {

@@ -4,6 +4,7 @@
 //! - Each server [assesses](Assessor) its headroom, and [reports](Report) that with its databases' demand.
 //! - One server of each pool keeps a [`Plan`], which says what moves, and which standbys are in the wrong place.
 //! - A database that lacks an owner or a standby can't wait for that, so any server [chooses](choice) one from the same reports.
+//! - The owner of a busy database says from them how many [relays](relaying) it needs, and which.
 
 mod assessment;
 pub mod choice;
@@ -21,5 +22,5 @@ mod tidying;
 
 pub use assessment::{Assessor, Usage, smooth};
 pub use plan::{Plan, Reason, Step, Task};
-pub use report::{Demand, Headroom, Report, Server, ServerKey, Strain, host};
+pub use report::{Demand, Headroom, Relayed, Report, Server, ServerKey, Strain, host};
 pub use round::UNTIL_MEASURED;

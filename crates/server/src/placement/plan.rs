@@ -87,6 +87,8 @@ pub struct Plan {
     moves: BTreeMap<DatabaseId, (Move, Duration)>,
     standbys_kept_until: BTreeMap<DatabaseId, Duration>,
     needs_loan: bool,
+    /// Whether a busy database leaves the machine of etcd's leader even for one that is as small. It goes with relays by load.
+    pub spares_leaders: bool,
 }
 
 impl Plan {
@@ -111,6 +113,7 @@ impl Plan {
     pub fn next_steps<'a>(&mut self, now: Duration, home: u16, servers: &'a [Server]) -> Vec<Step<'a>> {
         self.follow_moves(now, servers);
         let mut round = Round::new(home, servers, self.moves.values().map(|(each, _)| *each));
+        round.spares_leaders = self.spares_leaders;
         let is_relieved = round.relieve_all(self.needs_loan);
         self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved;
         round.tidy();

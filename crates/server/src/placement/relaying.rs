@@ -1,10 +1,95 @@
-//! Which servers a database's relays should be on.
+//! How many relays a database should have, and on which servers.
 //!
-//! They are on machines of their own, in as many racks as there are, and not beside etcd's leaders.
+//! A relay adds a hop to each of a writer's requests. So a database gets relays only once it half fills its owner, and more
+//! whenever they are half full. They leave slowly. They are on machines of their own, in as many racks as there are, and not
+//! beside etcd's leaders.
+
+use std::time::Duration;
 
 use super::choice::{ALIKE, lot};
-use super::round::FITS;
-use super::{Demand, Server, host};
+use super::{Demand, Server, Strain, host};
+
+/// A stall takes as long again to drain at this fullness, and six times as long at 85%.
+const HALF_FULL: f32 = 0.5;
+/// Relays are added until they would be this full.
+const AIMED_AT: f32 = 0.4;
+/// Below this part of a machine, a database is not what fills that, and could do with less.
+const QUARTER: f32 = 0.25;
+/// A server that is fuller with other work is no place for a relay.
+const HAS_ROOM: f32 = 0.3;
+/// With fewer a second, its work is more likely an import or a scan, which one client makes and a relay would not share out.
+const FEWEST_REQUESTS: f32 = 500.0;
+/// Each client has two.
+const FEWEST: usize = 2;
+const MOST: usize = 32;
+/// How long a reason has to last. A fold fills a small machine for a second or two.
+const UNTIL_ADDED: Duration = Duration::from_secs(3);
+const UNTIL_REPLACED: Duration = Duration::from_secs(10);
+const UNTIL_REMOVED: Duration = Duration::from_secs(300);
+/// How long it takes for a change to show in the reports.
+const UNTIL_REPORTED: Duration = Duration::from_secs(5);
+/// Once one has been removed, another may follow after this long.
+const BETWEEN_REMOVALS: Duration = Duration::from_secs(30);
+
+/// What to do about a database's relays.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Have so many.
+    Resize(usize),
+    /// Have another server in this one's place.
+    Replace(String),
+}
+
+/// What is carried from one look at a database to the next. A new owner starts afresh.
+#[derive(Default)]
+pub struct Sizer {
+    /// The change that has been called for, and when it is due.
+    pending: Option<(Urge, Duration)>,
+    quiet_until: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Urge {
+    More,
+    Other,
+    Fewer,
+}
+
+impl Sizer {
+    /// The change that is due now, if any. `is_warming` if one of the relays is not yet serving.
+    pub fn next(
+        &mut self,
+        now: Duration,
+        field: &Field<'_>,
+        relays: &[String],
+        is_warming: bool,
+    ) -> Option<Change> {
+        if is_warming {
+            self.quiet_until = now + UNTIL_REPORTED;
+        }
+        let Some((urge, change)) = field.called_for(relays) else {
+            self.pending = None;
+            return None;
+        };
+        self.pending.take_if(|(pending, _)| *pending != urge);
+        let wait = match urge {
+            Urge::More => UNTIL_ADDED,
+            Urge::Other => UNTIL_REPLACED,
+            Urge::Fewer => UNTIL_REMOVED,
+        };
+        let (_, due) = *self.pending.get_or_insert((urge, now + wait));
+        (now >= due.max(self.quiet_until)).then(|| {
+            self.pending = (urge == Urge::Fewer).then_some((urge, now + BETWEEN_REMOVALS));
+            self.quiet_until = now + UNTIL_REPORTED;
+            change
+        })
+    }
+}
+
+/// Whether a database with so many requests a second, and cores, may need relays. Its owner has `supply` to give.
+pub fn is_candidate((requests, cores): (f32, f32), supply: f32) -> bool {
+    requests >= FEWEST_REQUESTS && cores >= (QUARTER * supply).max(QUARTER)
+}
 
 /// What the choice is made from.
 pub struct Field<'a> {
@@ -32,6 +117,52 @@ struct Flaws {
 }
 
 impl<'a> Field<'a> {
+    /// What the reports call for, as they are now.
+    fn called_for(&self, relays: &[String]) -> Option<(Urge, Change)> {
+        let (id, owner, count) = (self.demand.id, self.owner.report.headroom?, relays.len());
+        let is_saturated = |it: &Server| it.report.headroom.is_some_and(|it| it.strain == Strain::Saturated);
+        if count == 0 {
+            // It is the machine that has to be full. Relays do nothing for one thread that is.
+            let is_pressed = is_candidate((self.demand.requests, self.demand.cores), owner.supply)
+                && self.owner.report.load >= HALF_FULL * owner.supply;
+            let wanted = if is_saturated(self.owner) { 2 * FEWEST } else { FEWEST };
+            return is_pressed.then_some((Urge::More, Change::Resize(wanted)));
+        }
+        let servers = Vec::from_iter(relays.iter().filter_map(|it| self.find(it)));
+        let sum = |of: &dyn Fn(&Server) -> f32| servers.iter().map(|it| of(it)).sum::<f32>();
+        let known = servers.len().max(1) as f32;
+        let fullness =
+            sum(&|it| it.fullness(it.report.load).max(it.link_fullness(it.report.traffic)).min(1.0)) / known;
+        let own_part = sum(&|it| it.fullness(it.relaying(id))) / known;
+        if self.owner.report.load + sum(&|it| it.relaying(id)) < QUARTER * owner.supply {
+            return Some((Urge::Fewer, Change::Resize(0)));
+        }
+        if count < FEWEST || fullness > HALF_FULL && own_part > QUARTER && count < MOST {
+            // What a saturated server is asked for can't be seen.
+            let growth =
+                if servers.iter().any(|it| is_saturated(it)) { 2.0 } else { (fullness / AIMED_AT).min(2.0) };
+            let wanted = ((count as f32 * growth).ceil() as usize).clamp(FEWEST, MOST);
+            return Some((Urge::More, Change::Resize(wanted)));
+        }
+        if let Some(crowded) = servers.iter().find(|it| it.is_starved || self.other_work(it) > HALF_FULL)
+            && self.best_to_add(relays).is_some_and(|it| self.has_room(it))
+        {
+            return Some((Urge::Other, Change::Replace(crowded.address.clone())));
+        }
+        (own_part < QUARTER && count > FEWEST).then(|| (Urge::Fewer, Change::Resize(count - 1)))
+    }
+
+    /// Whether a server could be this database's relay and not be overloaded.
+    pub fn has_room(&self, server: &Server) -> bool {
+        !server.is_starved && self.other_work(server) <= HAS_ROOM
+    }
+
+    /// How full a server is without this database's relay.
+    fn other_work(&self, server: &Server) -> f32 {
+        let load = server.report.load - server.relaying(self.demand.id);
+        server.report.headroom.map_or(0.0, |_| server.fullness(load))
+    }
+
     /// The best server to join some relays.
     pub fn best_to_add(&self, relays: &[String]) -> Option<&'a Server> {
         let free = self
@@ -39,7 +170,7 @@ impl<'a> Field<'a> {
             .iter()
             .filter(|it| it.address != self.owner.address && !relays.contains(&it.address));
         let judged = free.map(|server| {
-            let cost = server.fullness(server.report.load).min(1.0) + ALIKE * lot(self.demand.id, server);
+            let cost = self.other_work(server).min(1.0) + ALIKE * lot(self.demand.id, server);
             (server, self.flaws(server, relays), cost)
         });
         judged.min_by(|one, other| one.1.cmp(&other.1).then(one.2.total_cmp(&other.2))).map(|it| it.0)
@@ -64,7 +195,7 @@ impl<'a> Field<'a> {
             is_starved: server.is_starved,
             has_failed: self.avoided.contains(&server.address),
             shares_machine: others.iter().filter(|it| host(&it.address) == host(&server.address)).count(),
-            is_full: server.report.headroom.is_some() && server.fullness(server.report.load) > FITS / 2.0,
+            is_full: !self.has_room(server),
             is_beside_leader: !server.report.leads.is_empty(),
             is_not_standby: self.demand.standby != Some(server.key),
             shares_rack: others.iter().filter(|it| it.fault_domain() == server.fault_domain()).count(),

@@ -50,6 +50,17 @@ pub struct Report {
     pub databases: Vec<Demand>,
     /// Those that it stands by for, and whether it is warm for each.
     pub follows: Vec<(DatabaseId, bool)>,
+    /// Those that it relays. They count in `load` and `traffic`. It is stored apart, where version 6 does not look.
+    #[serde(skip)]
+    pub relayed: Vec<Relayed>,
+}
+
+/// What one database takes of a relay.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Relayed {
+    pub id: DatabaseId,
+    pub cores: f32,
+    pub traffic: f32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -131,6 +142,11 @@ impl Server {
     /// What it may be lost along with: its rack, or else its machine.
     pub fn fault_domain(&self) -> &str {
         self.report.rack.as_deref().unwrap_or(host(&self.address))
+    }
+
+    /// The cores that it spends as a database's relay.
+    pub fn relaying(&self, database: DatabaseId) -> f32 {
+        self.report.relayed.iter().find(|it| it.id == database).map_or(0.0, |it| it.cores)
     }
 
     pub fn demand(&self, database: DatabaseId) -> Option<&Demand> {

@@ -102,6 +102,8 @@ impl Account<'_> {
 pub struct Round<'a> {
     pub home: u16,
     pub accounts: Vec<Account<'a>>,
+    /// As in [`Plan`](super::Plan).
+    pub spares_leaders: bool,
     moving: BTreeSet<DatabaseId>,
     new: Vec<(Move, Step<'a>)>,
 }
@@ -117,7 +119,8 @@ impl<'a> Round<'a> {
             leaving: 0,
         };
         let accounts = servers.iter().map(open).collect();
-        let mut round = Self { home, accounts, moving: BTreeSet::new(), new: Vec::new() };
+        let mut round =
+            Self { home, accounts, spares_leaders: false, moving: BTreeSet::new(), new: Vec::new() };
         under_way.for_each(|each| round.book(each));
         round
     }

@@ -93,7 +93,7 @@ impl Profile {
                 (Self { bytes: recovery::READ_BYTES as usize, ..CHORE }, None)
             }
             Present | AnnounceCopy(_) | PackStores => (CHORE, None),
-            Usage(_) => (BROWSE, None),
+            Usage(_) | Relays(_) => (BROWSE, None),
             Watch(_) => (BROWSE, Some(Sought::News)),
             List { .. } | Status | Describe | Activity | Placement | Forget(_) | Dropped(_) | Recovery(_) => {
                 (CHORE, None)
