@@ -324,7 +324,8 @@ impl Versions {
         let proofs: Vec<_> = commits.iter().zip(contents).map(link).collect();
         let (first, last) = (commits[0].0.version, commits[commits.len() - 1].0.version);
         for metadata in self.state.read().memtable.commits(Version(first.0 - 1), last) {
-            let proof = proofs[(metadata.commit.version.0 - first.0) as usize];
+            // Versions leap at a recovery, and a follower's first commits may have left the memtable.
+            let proof = proofs[commits.partition_point(|(each, _)| each.version < metadata.commit.version)];
             assert_eq!(*metadata.proof.get_or_init(|| proof), proof, "a digest never changes");
         }
         digest
