@@ -30,6 +30,7 @@
 //! | `Begin` of a reader at the newest version | answers after a `Vouch` | |
 //! | `Fetch`, `LookUp`, `Prefetch`, `FreePages` | answers; after a `Vouch` if it is beyond its head | |
 //! | `Begin` of a writer, `BeginWriting`, `Acquire` | keeps lookups, cached pages and unlocked keys, and adds the pages | sends a [`Decision`] |
+//! | an `Acquire` with no lock and no id | answers, if the last `Vouch` had an entry | is told |
 //! | a commit, `Resolve` | may add a [`Precheck`], and adds the changes to `Saved` | answers, with empty changes |
 //! | all else, with `Compare`, `Pin`, `Begin` in the past, staging, locks and notices | passes it on whole | answers in full |
 //!
@@ -43,6 +44,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::Listing;
 use crate::identity::{ProcessId, ServerId};
+use crate::passage::{OpenEntry, Passage};
 use crate::rows::{AllocationKind, GrantedLocks, ValidationMode};
 use crate::stopwatch::{Dated, Reading};
 use crate::transaction::{AbortReason, LockHints, Snapshot};
@@ -100,6 +102,8 @@ pub enum Up<R = Request> {
     },
     /// A writer's reads have turned out to be stale, so its locks pass on.
     Lose(ClientNo, Handle, AbortReason),
+    /// The relay has answered a writer's statement by itself, as [`Vouch::entry`] lets it.
+    Passage(ClientNo, Handle, Passage),
     /// Part of a long request has come from this client, with its renewals behind it.
     Progress(ClientNo),
     /// It ends a batch. Each gets one [`Down::Vouch`], in order.
@@ -163,7 +167,7 @@ pub struct Attachment {
 
 /// The owner's word that its lease was good after it had chosen `head`, that no commit past its expiry may yet take effect,
 /// and that no recovery has replaced it. `head` and all later versions are kept for as long as a snapshot taken there.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vouch {
     /// The relay has it by now.
     pub head: Version,
@@ -171,6 +175,8 @@ pub struct Vouch {
     pub gap: Duration,
     /// What the owner's stopwatch showed.
     pub stopwatch: Reading,
+    /// While there is one, the relay may for a moment answer an `Acquire` that wants only pages.
+    pub entry: Option<OpenEntry>,
 }
 
 /// What an owner has granted a writer. One that begins it says all that a [`Vouch`] does.

@@ -114,7 +114,7 @@ fn deliver(owner: &Arc<Owner>, mut waiter: Waiter, answer: Due) {
         Due::Verdict(verdict) => return waiter.reply.send(verdict),
     };
     let asker = Asker { caller, seen, lookups: waiter.lookups };
-    owner.complete(decision, asker, waiter.reply);
+    owner.served.complete(decision, asker, owner.clone(), waiter.reply);
 }
 
 impl Decider for Owner {

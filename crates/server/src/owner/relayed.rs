@@ -1,17 +1,14 @@
 //! What an owner tells a relay, in place of answers with pages.
 
-use std::sync::Arc;
-
 use pagefold_format::Version;
 use pagefold_protocol::Refusal;
-use pagefold_protocol::rows::Needs;
+use pagefold_protocol::passage::{OpenEntry, Passage};
 use pagefold_protocol::transaction::{Answer, Changes};
-use pagefold_protocol::trunk;
 
 use super::Owner;
-use super::serial::Receipt;
-use crate::reply::Reply;
-use crate::served::{Asker, Decision};
+use super::serial::{Input, Receipt};
+use super::turns::now;
+use crate::caller::Caller;
 
 impl Owner {
     /// Succeeds only if each relay, once it has what is queued for it, has every commit that has been acknowledged. The
@@ -22,25 +19,18 @@ impl Owner {
         self.lease.check().map(|()| head.version)
     }
 
-    /// Answers a decision: by itself for a client of its own, and otherwise through the relay if that can add the pages.
-    pub(super) fn complete(self: &Arc<Self>, decision: Decision, asker: Asker, reply: Reply) {
-        let kinds = |needs: &Needs| Vec::from_iter(needs.ids.iter().map(|it| it.kind));
-        let (decision, begins) = match decision {
-            Decision::Begin(lock_hints) if reply.is_relayed() => (trunk::Decision::Begin(lock_hints), true),
-            Decision::FirstStatement { needs, lock_hints, validation_mode, grant } if reply.is_relayed() => {
-                let kinds = (!needs.keys.is_empty() || !needs.ids.is_empty()).then(|| kinds(&needs));
-                (trunk::Decision::FirstStatement { lock_hints, validation_mode, kinds, grant }, true)
-            }
-            Decision::LaterStatement { acquire, newest, grant } if reply.is_relayed() => {
-                (trunk::Decision::LaterStatement { newest, kinds: kinds(&acquire.needs), grant }, false)
-            }
-            decision => return self.served.complete(decision, asker, self.clone(), reply),
-        };
-        if begins && let Err(refusal) = self.vouch() {
-            self.heed(&refusal);
-            return reply.refuse(refusal);
+    /// What lets a relay answer statements that want no lock and no id.
+    pub fn open_entry(&self) -> Option<OpenEntry> {
+        self.serial.entry.with(now(), |entry| entry.cloned())
+    }
+
+    /// Learns of a statement that a relay has answered so.
+    pub fn note_passage(&self, caller: Caller, passage: Passage) {
+        // A passage waits for the next visit, and only an open entry says that one will come.
+        match self.serial.entry.with(now(), |entry| entry.is_some()) {
+            true => self.serial.note_passage(caller, passage),
+            false => self.tell(Input::Renew(caller)),
         }
-        reply.decide(decision);
     }
 }
 

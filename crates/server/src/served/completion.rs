@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::Refusal;
-use pagefold_protocol::rows::{Acquire, GrantedLocks, Needs, ValidationMode};
+use pagefold_protocol::rows::{Acquire, AllocationKind, GrantedLocks, Needs, ValidationMode};
 use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Lookup, Snapshot};
+use pagefold_protocol::{Refusal, trunk};
 
 use super::Served;
 use crate::caller::Caller;
@@ -51,7 +51,7 @@ pub trait Decider: Send + Sync + 'static {
 }
 
 impl Served {
-    /// Sends the answer to a decision, or starts to. It does not wait.
+    /// Sends the answer to a decision, or starts to. It does not wait. A writer that is behind a relay gets its pages there.
     pub fn complete(
         self: &Arc<Self>,
         decision: Decision,
@@ -62,6 +62,16 @@ impl Served {
         let (this, Asker { caller, seen, lookups }) = (self.clone(), asker);
         // Each has a future of its own, so that a small answer allocates no room for a large one.
         match decision {
+            Decision::Begin(lock_hints) if reply.is_relayed() => {
+                self.begin_at_relay(trunk::Decision::Begin(lock_hints), reply)
+            }
+            Decision::FirstStatement { needs, lock_hints, validation_mode, grant } if reply.is_relayed() => {
+                let kinds = (!needs.keys.is_empty() || !needs.ids.is_empty()).then(|| kinds_of(&needs));
+                self.begin_at_relay(trunk::Decision::FirstStatement { lock_hints, validation_mode, kinds, grant }, reply)
+            }
+            Decision::LaterStatement { acquire, newest, grant } if reply.is_relayed() => {
+                reply.decide(trunk::Decision::LaterStatement { newest, kinds: kinds_of(&acquire.needs), grant })
+            }
             Decision::Begin(lock_hints) => {
                 self.promptly(reply, async move { this.reader.begin(seen, lock_hints, lookups).await })
             }
@@ -84,4 +94,19 @@ impl Served {
             }),
         }
     }
+
+    /// Vouches for the snapshot that the relay will take, which is the head or a later one.
+    fn begin_at_relay(&self, decision: trunk::Decision, reply: Reply) {
+        match self.reader.pin_head().and_then(|_| self.reader.authority().confirm()) {
+            Ok(()) => reply.decide(decision),
+            Err(refusal) => {
+                self.reader.heed(&refusal);
+                reply.refuse(refusal);
+            }
+        }
+    }
+}
+
+fn kinds_of(needs: &Needs) -> Vec<AllocationKind> {
+    needs.ids.iter().map(|request| request.kind).collect()
 }

@@ -122,6 +122,11 @@ impl OwnerEnd {
                     self.entry.owner.lose(Caller { peer: session.peer_id(), handle }, reason);
                 }
             }
+            Up::Passage(client, handle, passage) => {
+                if let Some(Client { session, .. }) = self.clients.get(&client) {
+                    self.entry.owner.note_passage(Caller { peer: session.peer_id(), handle }, passage);
+                }
+            }
             Up::Progress(client) => {
                 self.clients.get_mut(&client).into_iter().for_each(|it| it.session.note_progress())
             }
@@ -157,7 +162,7 @@ impl OwnerEnd {
         reader.authority().check_present()?;
         reader.authority().check_settled()?;
         let head = owner.vouch().inspect_err(|refusal| owner.heed(refusal))?;
-        Ok(Vouch { head, gap: BATCH_EVERY * owner.trunks.count() as u32, stopwatch: expiry::reading() })
+        Ok(Vouch { head, gap: BATCH_EVERY * owner.trunks.count() as u32, stopwatch: expiry::reading(), entry: owner.open_entry() })
     }
 
     fn send_manifest(&mut self) {
