@@ -18,7 +18,7 @@ use crate::caller::{Caller, PeerId};
 use crate::counters::RELAYED_COMMITS;
 use crate::overload::WorkPermit;
 use crate::reply::Reply;
-use crate::request::{Notice, Read, Step};
+use crate::request::{Notice, Read, Step, Turn};
 use crate::served::{Asker, Decider, Served};
 use crate::stages::Path;
 
@@ -114,8 +114,9 @@ impl Client {
         caller: Caller,
         mut request: transaction::Request,
         step: Step,
-        mut reply: Reply,
+        reply: Reply,
     ) {
+        let Some((step, mut reply)) = self.pass(caller, step, reply) else { return };
         match step {
             Step::Notice(Notice::End { .. }) if caller.handle == Handle::PROCESS => {
                 *self.unsettled.lock() = None;
@@ -133,6 +134,19 @@ impl Client {
                 self.uplink.forward(request, precheck, Forwarded { client: self.clone(), kept, reply })
             }
             None => self.uplink.notify(self.number, request),
+        }
+    }
+
+    /// Answers a statement that wants only pages, and gives any other step back. A transaction's first needs the owner's word.
+    fn pass(self: &Arc<Self>, caller: Caller, step: Step, reply: Reply) -> Option<(Step, Reply)> {
+        let may_pass = matches!(step, Step::Turn(Turn::Acquire(_))) && !self.has_reservation(caller.handle);
+        match (may_pass.then(|| self.uplink.open_entry()).flatten(), step) {
+            (Some(entry), Step::Turn(turn)) => {
+                let note = |passage| self.uplink.tell(&Up::Passage(self.number, caller.handle, passage));
+                let (turn, reply) = self.served().pass((caller, turn, reply), &entry, self, note)?;
+                Some((Step::Turn(turn), reply))
+            }
+            (_, step) => Some((step, reply)),
         }
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use pagefold_history::{Origin, Versions};
 use pagefold_protocol::identity::ProcessId;
+use pagefold_protocol::passage::OpenEntry;
 use pagefold_protocol::trunk::{self, Attachment, ClientNo, Precheck, StopwatchOffset, Up, Vouch};
 use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response, Token, frame};
 use parking_lot::{Mutex, MutexGuard};
@@ -31,6 +32,8 @@ use crate::served::Served;
 
 /// After this long without an answer, clients are sent elsewhere and the owner is suspected. A client waits as long.
 pub const SILENCE: Duration = Duration::from_millis(120);
+/// The owner's word that writers work side by side is used for this long. It is only advice.
+const ENTRY_LASTS: Duration = Duration::from_millis(20);
 /// The task that hears the owner begins so many readers itself. It leaves more to others, since the log comes first.
 const READERS_AT_ONCE: usize = 16;
 
@@ -56,6 +59,8 @@ struct State {
     clients: BTreeMap<ClientNo, Weak<Client>>,
     last_client: ClientNo,
     offset: StopwatchOffset,
+    /// That of the last vouch, and when it came.
+    entry: Option<(Instant, Arc<OpenEntry>)>,
 }
 
 /// A read that waits for the owner's word.
@@ -92,6 +97,7 @@ impl Uplink {
             clients: BTreeMap::new(),
             last_client: ClientNo(0),
             offset: StopwatchOffset { owners: stopwatch, own: expiry::reading() },
+            entry: None,
         };
         Arc::new(Self {
             served: Served::new(listing, origins, reader),
@@ -138,6 +144,12 @@ impl Uplink {
 
     pub(super) fn offset(&self) -> StopwatchOffset {
         self.state.lock().offset
+    }
+
+    /// What lets a statement that wants only pages be answered here.
+    pub(super) fn open_entry(&self) -> Option<Arc<OpenEntry>> {
+        let (came, entry) = self.state.lock().entry.clone()?;
+        (came.elapsed() < ENTRY_LASTS && self.check_heard().is_ok()).then_some(entry)
     }
 
     /// Sends a message that gets no answer.
@@ -217,9 +229,11 @@ impl Uplink {
     }
 
     /// Takes the answer to the oldest question. All that came before it must have been applied.
-    pub(super) fn hear_vouch(&self, vouch: Result<Vouch, Refusal>) -> Result<(), &'static str> {
+    pub(super) fn hear_vouch(&self, mut vouch: Result<Vouch, Refusal>) -> Result<(), &'static str> {
         let mut state = self.state.lock();
         let mut readers = state.batches.answer().ok_or("the owner has answered no question")?;
+        state.entry =
+            vouch.as_mut().ok().and_then(|it| it.entry.take()).map(|it| (Instant::now(), it.into()));
         if let Ok(Vouch { gap, stopwatch, .. }) = vouch {
             state.batches.gap = gap;
             state.offset = StopwatchOffset { owners: stopwatch, own: expiry::reading() };

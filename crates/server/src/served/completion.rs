@@ -67,11 +67,13 @@ impl Served {
             }
             Decision::FirstStatement { needs, lock_hints, validation_mode, grant } if reply.is_relayed() => {
                 let kinds = (!needs.keys.is_empty() || !needs.ids.is_empty()).then(|| kinds_of(&needs));
-                self.begin_at_relay(trunk::Decision::FirstStatement { lock_hints, validation_mode, kinds, grant }, reply)
+                self.begin_at_relay(
+                    trunk::Decision::FirstStatement { lock_hints, validation_mode, kinds, grant },
+                    reply,
+                )
             }
-            Decision::LaterStatement { acquire, newest, grant } if reply.is_relayed() => {
-                reply.decide(trunk::Decision::LaterStatement { newest, kinds: kinds_of(&acquire.needs), grant })
-            }
+            Decision::LaterStatement { acquire, newest, grant } if reply.is_relayed() => reply
+                .decide(trunk::Decision::LaterStatement { newest, kinds: kinds_of(&acquire.needs), grant }),
             Decision::Begin(lock_hints) => {
                 self.promptly(reply, async move { this.reader.begin(seen, lock_hints, lookups).await })
             }

@@ -162,7 +162,12 @@ impl OwnerEnd {
         reader.authority().check_present()?;
         reader.authority().check_settled()?;
         let head = owner.vouch().inspect_err(|refusal| owner.heed(refusal))?;
-        Ok(Vouch { head, gap: BATCH_EVERY * owner.trunks.count() as u32, stopwatch: expiry::reading(), entry: owner.open_entry() })
+        Ok(Vouch {
+            head,
+            gap: BATCH_EVERY * owner.trunks.count() as u32,
+            stopwatch: expiry::reading(),
+            entry: owner.open_entry(),
+        })
     }
 
     fn send_manifest(&mut self) {
