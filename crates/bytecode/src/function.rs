@@ -44,13 +44,13 @@ impl Function {
     }
 
     /// Whether another connection would get the same result. How many digits a real has as a text is a setting.
-    pub(crate) fn is_repeatable(&self, arguments: &[Value]) -> bool {
+    pub fn is_repeatable(&self, arguments: &[Value]) -> bool {
         let has_real = arguments.iter().any(|argument| matches!(argument, Value::Real(_)));
         self.builtin().is_some_and(|name| NUMERIC.contains(&name) || TEXTUAL.contains(&name) && !has_real)
     }
 
     /// One step of an aggregate, whose state starts as NULL. Also says whether `min` or `max` has passed over this row.
-    pub(crate) fn step(
+    pub fn step(
         &self,
         so_far: Value,
         argument: Option<&Value>,
@@ -82,7 +82,7 @@ impl Function {
     }
 
     /// An aggregate's result.
-    pub(crate) fn result(&self, state: Value) -> Value {
+    pub fn result(&self, state: Value) -> Value {
         match self.builtin() {
             Some("count") if state == Value::Null => Value::Integer(0),
             Some("count" | "sum" | "min" | "max") => state,

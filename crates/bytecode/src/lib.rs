@@ -46,11 +46,12 @@ use self::budget::{Budget, Metered};
 pub use self::function::{Function, Origin};
 pub use self::listing::{Listed, P4, StrictColumn};
 use self::machine::{Machine, Setup};
+pub use self::opcode::Opcode;
 use self::paths::Paths;
 pub use self::program::{Program, ROOT_IN_REGISTER};
 pub use self::size::SizeBound;
 pub use self::sorting::{SortColumn, Sorting};
-pub use self::value::Value;
+pub use self::value::{Value, affinity};
 
 /// How much of a statement is worth following. One that needs more touches enough pages to be judged by those.
 mod limits {

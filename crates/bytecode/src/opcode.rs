@@ -4,9 +4,11 @@ macro_rules! opcodes {
     ($($name:ident)*) => {
         /// An opcode, by SQLite's name for it.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[expect(missing_docs, reason = "SQLite documents them")]
         pub enum Opcode { $($name,)* Unsupported }
 
         impl Opcode {
+            /// The one with this name, or else `Unsupported`.
             pub fn named(name: &str) -> Self {
                 match name { $(stringify!($name) => Self::$name,)* _ => Self::Unsupported }
             }

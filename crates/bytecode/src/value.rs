@@ -6,15 +6,19 @@ use bytes::Bytes;
 use pagefold_format::row;
 use pagefold_format::tree::Collation;
 
+pub use self::affinity::*;
 use crate::LONGEST_VALUE;
 use crate::opcode::Opcode;
 
 /// SQLite's letters for affinities.
-pub const BLOB: u8 = b'A';
-pub const TEXT: u8 = b'B';
-pub const NUMERIC: u8 = b'C';
-pub const INTEGER: u8 = b'D';
-pub const REAL: u8 = b'E';
+#[expect(missing_docs, reason = "these are SQL's own names")]
+pub mod affinity {
+    pub const BLOB: u8 = b'A';
+    pub const TEXT: u8 = b'B';
+    pub const NUMERIC: u8 = b'C';
+    pub const INTEGER: u8 = b'D';
+    pub const REAL: u8 = b'E';
+}
 
 /// Below this, every version of SQLite turns integers into reals and back in the same way.
 const SURELY_EXACT: i64 = 1 << 46;
@@ -38,7 +42,8 @@ pub enum Value {
 }
 
 impl Value {
-    pub(crate) fn boolean(truth: bool) -> Self {
+    /// 1 or 0.
+    pub fn boolean(truth: bool) -> Self {
         Self::Integer(truth.into())
     }
 
@@ -47,7 +52,7 @@ impl Value {
     }
 
     /// A stored value. `share` turns a slice of its page into bytes of its own.
-    pub(crate) fn stored(value: row::Value<'_>, share: impl Fn(&[u8]) -> Bytes) -> Self {
+    pub fn stored(value: row::Value<'_>, share: impl Fn(&[u8]) -> Bytes) -> Self {
         match value {
             row::Value::Null => Self::Null,
             row::Value::Integer(number) => Self::Integer(number),
@@ -74,16 +79,18 @@ impl Value {
         if let Self::Text(bytes) | Self::Blob(bytes) = self { bytes.len() } else { 0 }
     }
 
-    pub(crate) fn integer(&self) -> Option<i64> {
+    /// The value, if it is an integer.
+    pub fn integer(&self) -> Option<i64> {
         if let Self::Integer(number) = self { Some(*number) } else { None }
     }
 
-    pub(crate) fn is_null(&self) -> Option<bool> {
+    /// Whether it is NULL, if that is known.
+    pub fn is_null(&self) -> Option<bool> {
         self.known().map(|value| value == row::Value::Null)
     }
 
     /// Whether it is true, with `if_null` standing for NULL.
-    pub(crate) fn truth(&self, if_null: bool) -> Option<bool> {
+    pub fn truth(&self, if_null: bool) -> Option<bool> {
         match self {
             Self::Null => Some(if_null),
             Self::Integer(number) => Some(*number != 0),
@@ -93,7 +100,7 @@ impl Value {
     }
 
     /// The order of two values as they are. The collation is `None` if it is the application's.
-    pub(crate) fn compare(&self, other: &Self, collation: Option<Collation>) -> Option<Ordering> {
+    pub fn compare(&self, other: &Self, collation: Option<Collation>) -> Option<Ordering> {
         let collation =
             if let (Self::Text(_), Self::Text(_)) = (self, other) { collation? } else { Collation::Binary };
         Some(collation.compare(&self.known()?, &other.known()?))
@@ -108,12 +115,7 @@ impl Value {
     }
 
     /// The order of two operands of `<` and its kin, neither of which is NULL.
-    pub(crate) fn compare_as(
-        &self,
-        other: &Self,
-        affinity: u8,
-        collation: Option<Collation>,
-    ) -> Option<Ordering> {
+    pub fn compare_as(&self, other: &Self, affinity: u8, collation: Option<Collation>) -> Option<Ordering> {
         let is_text = |value: &Self| matches!(value, Self::Text(_));
         let convert = |value: &Self| match affinity {
             NUMERIC.. if is_text(value) => value.clone().with_affinity(NUMERIC),
@@ -126,7 +128,7 @@ impl Value {
     }
 
     /// What a column of this affinity makes of it.
-    pub(crate) fn with_affinity(self, affinity: u8) -> Self {
+    pub fn with_affinity(self, affinity: u8) -> Self {
         let is_small = |number: i64| number.unsigned_abs() < SURELY_EXACT as u64;
         match (affinity, self) {
             (TEXT, Self::Integer(number)) => Self::Text(number.to_string().into()),
@@ -151,7 +153,7 @@ impl Value {
     }
 
     /// `CAST`.
-    pub(crate) fn cast(self, affinity: u8) -> Self {
+    pub fn cast(self, affinity: u8) -> Self {
         match (affinity, self) {
             (_, Self::Null) => Self::Null,
             (NUMERIC, real @ Self::Real(_)) => real,
@@ -168,7 +170,7 @@ impl Value {
     }
 
     /// `self` on the left of an operator, and `right` on its right.
-    pub(crate) fn operate(&self, operator: Opcode, right: &Self) -> Self {
+    pub fn operate(&self, operator: Opcode, right: &Self) -> Self {
         use Opcode::*;
         let as_real = |value: &Self| match value {
             Self::Integer(number) => Some(*number as f64),

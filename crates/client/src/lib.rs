@@ -3,11 +3,12 @@
 //! This crate runs inside other people's processes, so it has no async runtime, survives `fork`, and
 //! bounds every wait. A [`Connection`] is idle, or has one transaction, which is a value of `pagefold-transaction`.
 //! `context` serves that with pages and sends its commit, and `net` gets the messages to whichever server owns the
-//! database. `advice`, `write_predictor`, `prefetch`, `statement_prefetch` and `statement_stats` only make it faster.
+//! database. `advice`, `write_predictor`, `prefetch`, `scouts`, `statement_prefetch` and `statement_stats` only make it faster.
 
 mod admin;
 mod advice;
 mod ahead;
+mod batches;
 mod busy;
 mod cache;
 mod client;
@@ -24,6 +25,7 @@ mod read_use;
 mod recovery;
 mod region;
 mod restore;
+mod scouts;
 mod session;
 mod settings;
 mod standard_streams;

@@ -194,14 +194,18 @@ impl<'a> Node<'a> {
 
     /// Whether a leaf probably has no room for one more cell like those that it has. It is a guess, for prefetching.
     pub fn seems_full(&self) -> bool {
+        let count = self.cell_count();
+        count > 0 && 4 * self.free_bytes() * count < 5 * self.bytes.len()
+    }
+
+    /// How many bytes a leaf's header says are free, apart from fragments.
+    pub fn free_bytes(&self) -> usize {
         let field = |at| read_u16(self.bytes, at).unwrap_or(0);
-        let (count, content_start) = (self.cell_count(), field(self.start + 5));
         let free_blocks = std::iter::successors(Some(field(self.start + 1)), |at| {
             Some(field(*at)).filter(|next| next > at)
         });
         let in_blocks: usize = free_blocks.take_while(|at| *at > 0).map(|at| field(at + 2)).sum();
-        let free = content_start.saturating_sub(self.start + LEAF_HEADER + 2 * count) + in_blocks;
-        count > 0 && 4 * free * count < 5 * self.bytes.len()
+        field(self.start + 5).saturating_sub(self.start + LEAF_HEADER + 2 * self.cell_count()) + in_blocks
     }
 
     /// The child before divider `index`, or the last one.

@@ -106,6 +106,18 @@ impl<'a> Row<'a> {
         Some(types.iter().filter(|byte| **byte < 0x80).count())
     }
 
+    /// How far into the record a column ends, and whether it is a blob. `None` unless its type is in the page.
+    pub fn end_of_column(&self, column: usize) -> Option<(usize, bool)> {
+        let (header_size, mut at) = read_varint(self.record, 0)?;
+        let header = self.record.get(..usize::try_from(header_size).ok()?)?;
+        let (mut end, mut serial_type) = (header.len(), 0);
+        for _ in 0..=column {
+            (serial_type, at) = read_varint(header, at)?;
+            end = end.checked_add(size_of_type(serial_type))?;
+        }
+        Some((end, serial_type >= 12 && serial_type % 2 == 0))
+    }
+
     /// The rowid if there is one, and then the columns that are wholly in the page. The key comes first.
     #[inline]
     pub fn values(&self) -> impl Iterator<Item = Value<'a>> + use<'a> {

@@ -18,7 +18,7 @@ use crate::database::Database;
 use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
-use crate::{exclusive, ffi, file, internals, running, trace, tripwire, values};
+use crate::{exclusive, ffi, file, internals, running, scouting, trace, tripwire, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
@@ -525,6 +525,18 @@ impl Statements for Host {
             (Internals::of(self.api).layout()?, self.index()?, TreeSet::default());
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
         self.running().all(|it| unsafe { layout.add_trees(it.raw, index, &mut trees) }).then_some(trees)
+    }
+
+    fn run(&self) -> Option<u64> {
+        scouting::stepped(self).map(|it| scouting::identify(self.api, it))
+    }
+
+    fn program(&self) -> Option<pagefold_scout::Program> {
+        scouting::program(self.api, scouting::stepped(self)?, self.index()?)
+    }
+
+    fn functions(&self) -> Box<dyn pagefold_scout::Functions> {
+        Box::new(self.calculator())
     }
 
     fn index_recipe(&self) -> Option<IndexRecipe> {

@@ -164,6 +164,12 @@ impl Drop for Query {
 
 /// A valid value of SQLite's, which is left exactly as it is.
 pub unsafe fn copy_of(api: Api, value: *mut ffi::Value) -> Value {
+    // SAFETY: the caller's promise.
+    unsafe { copy_up_to(api, value, LONGEST_VALUE) }
+}
+
+/// The same, with another length above which it counts as unknown.
+pub unsafe fn copy_up_to(api: Api, value: *mut ffi::Value, longest: usize) -> Value {
     // SAFETY: asking for a text or a blob may convert it, so that is asked of a duplicate.
     unsafe {
         let kind = api.value_type(value);
@@ -173,7 +179,7 @@ pub unsafe fn copy_of(api: Api, value: *mut ffi::Value) -> Value {
             ffi::NULL => return Value::Null,
             // To ask for its length in UTF-8 would convert it.
             ffi::TEXT if api.value_encoding(value) != ffi::UTF8 => return Value::Unknown,
-            _ if api.value_bytes(value) as usize > LONGEST_VALUE => return Value::Unknown,
+            _ if api.value_bytes(value) as usize > longest => return Value::Unknown,
             _ => {}
         }
         let duplicate = api.value_dup(value);

@@ -4,6 +4,7 @@ mod caches;
 mod disk;
 mod erasure;
 mod prefetch;
+mod scouts;
 mod staleness;
 mod statement_prefetch;
 

@@ -1,12 +1,11 @@
 //! Fetching pages before SQLite asks for them, keeping a turn, and learning from what a transaction does.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pagefold_format::row::Chain;
 use pagefold_format::{PageNo, PageSet};
 use pagefold_protocol::protection::PagesWanted;
-use pagefold_protocol::transaction::{Answer, Fetched, Lookup, PREFETCH_BYTES, Request, Snapshot};
+use pagefold_protocol::transaction::{Answer, Fetched, Lookup, Request, Snapshot};
 use pagefold_transaction::{Advisor, Event, FileState, Movable, PageSource};
 
 use super::TransactionContext;
@@ -14,30 +13,13 @@ use crate::session::ClientSession;
 use crate::statement_prefetch::Occasion;
 use crate::{Error, Purpose, Writers};
 
-/// A process's connections share its sockets. When more than this many prefetch at once, their batches shrink.
-const SIDE_BY_SIDE: usize = 4;
 /// One that is only expected to write keeps the others out for no longer than this, while it goes on reading.
 const LONGEST_PRELUDE: Duration = Duration::from_millis(400);
 
 impl Advisor for TransactionContext<'_> {
     /// If a page has to be fetched, and others are likely to follow it, fetches them all.
     fn prefetch(&mut self, file: &FileState, number: PageNo) -> Result<(), Error> {
-        let ClientSession { predictor, process, remote, .. } = &mut *self.session;
-        if !predictor.is_awake() {
-            return Ok(());
-        }
-        let (most, ahead) = (Self::pages_in_a_batch(file.snapshot()), &self.advice.ahead);
-        let (lineage, snapshot) = (remote.lineage(), file.snapshot().version);
-        let at_hand = |page| {
-            let found = ahead.get(page, snapshot).or_else(|| process.cache.peek(lineage, page, snapshot));
-            found.map(|(_, content)| content)
-        };
-        if at_hand(number).is_some() || file.read_set().page(number).is_some() {
-            return Ok(());
-        }
-        let window = most / 2 * SIDE_BY_SIDE / SIDE_BY_SIDE.max(process.prefetches.load(Relaxed) + 1);
-        let chains = predictor.predict(number, window.max(1), &at_hand);
-        self.fetch_early(file.snapshot(), chains)
+        self.prefetch_with(file, number)
     }
 
     /// Fetches a page along with the others that the running statement will need, if any are known.
@@ -112,7 +94,7 @@ impl Advisor for TransactionContext<'_> {
             Event::CacheHit => session.stats.cache_hits += 1,
             Event::Read(number, page) => {
                 session.predictor.add(number, page);
-                session.stats.prefetch_hits += u64::from(advice.ahead.remove(number));
+                session.stats.prefetch_hits += u64::from(advice.ahead.note_read(number));
             }
             Event::ReadForRows(number, page) => session.predictor.add(number, page),
             Event::UnvisitedPage => session.stats.unvisited_pages += 1,
@@ -148,26 +130,6 @@ impl TransactionContext<'_> {
         statement_prefetcher.study(&process.key_models, file.read_set(), self.advice.turn.touched());
     }
 
-    /// Fetches as many of these pages as one message holds.
-    pub fn fetch_early(&mut self, snapshot: Snapshot, chains: Vec<Chain>) -> Result<(), Error> {
-        if chains.is_empty() {
-            return Ok(());
-        }
-        if self.advice.ahead.prefetched.len() > 2 * Self::pages_in_a_batch(snapshot) {
-            self.advice.ahead.prefetched.clear();
-        }
-        self.session.process.prefetches.fetch_add(1, Relaxed);
-        let answer = self.read(&Request::Prefetch { snapshot: snapshot.version, chains });
-        self.session.process.prefetches.fetch_sub(1, Relaxed);
-        let Answer::Pages(pages) = answer? else { return Err(Error::unexpected_answer()) };
-        self.session.stats.prefetched += pages.len() as u64;
-        for (number, fetched) in pages {
-            self.session.receive_page(snapshot, number, fetched.clone())?;
-            self.advice.ahead.prefetched.insert(number, fetched);
-        }
-        Ok(())
-    }
-
     /// Takes the pages that lookups have led to.
     pub fn keep_ahead(&mut self, snapshot: Snapshot, pages: Vec<(PageNo, Fetched)>) -> Result<(), Error> {
         if self.advice.ahead.foreseen.len() > Self::pages_in_a_batch(snapshot) {
@@ -179,9 +141,5 @@ impl TransactionContext<'_> {
             self.advice.ahead.foreseen.insert(number, fetched);
         }
         Ok(())
-    }
-
-    pub fn pages_in_a_batch(snapshot: Snapshot) -> usize {
-        PREFETCH_BYTES / snapshot.shape.page_size.bytes()
     }
 }

@@ -4,6 +4,7 @@ mod advisor;
 mod commit;
 mod index_build;
 mod needs;
+mod prefetch;
 mod protection;
 mod statement;
 mod upload;
@@ -52,6 +53,7 @@ impl TransactionContext<'_> {
     ) -> Result<Answer, Error> {
         let answer = self.session.await_turn(request, !file.view().is_exact(), busy_handler);
         self.advice.turn.note_answer();
+        self.advice.ahead.requests += 1;
         answer
     }
 
@@ -171,6 +173,7 @@ impl TransactionContext<'_> {
     }
 
     fn read(&mut self, request: &Request) -> Result<Answer, Error> {
+        self.advice.ahead.requests += 1;
         self.session.read(request, self.busy_handler.as_deref_mut())
     }
 

@@ -88,6 +88,11 @@ impl Call {
         self.link.has_response(self.id)
     }
 
+    /// As [`Link::read_in_background`].
+    pub fn read_in_background(&self) {
+        self.link.read_in_background(self.id);
+    }
+
     /// The reason to give when the caller stops waiting.
     pub fn overdue(&self) -> String {
         format!("{} is slow to answer", self.link.address)

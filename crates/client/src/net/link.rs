@@ -4,9 +4,9 @@
 //! the others theirs, and passes the job on when it has its own. A lone caller never changes threads.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -18,6 +18,7 @@ use pagefold_protocol::stopwatch::Reading;
 use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Request, Response, transaction};
 use serde::Serialize;
 
+use super::background;
 use super::health::Health;
 use super::meeting::Meeting;
 use super::wire::Wire;
@@ -55,6 +56,8 @@ struct State {
     /// Absent while a thread is reading.
     decoder: Option<Decoder>,
     calls: BTreeMap<u32, Slot>,
+    /// The responses that are to be read as they come, whether or not their callers still want them.
+    awaited: BTreeSet<u32>,
     last_id: u32,
     health: Health,
     /// Whether the server has said that the token is no good, and has carried out no request since.
@@ -83,6 +86,7 @@ impl Link {
         let state = State {
             decoder,
             calls: BTreeMap::new(),
+            awaited: BTreeSet::new(),
             last_id: 0,
             health: Health::new(Instant::now()),
             is_denied: false,
@@ -209,10 +213,40 @@ impl Link {
 
     /// Waits for a response until `until`, or up to one read's slice longer.
     pub fn receive(&self, id: u32, until: Instant) -> Result<Option<Frame<Response>>, String> {
+        self.wait_for(id, until, |state| state.take(id))
+    }
+
+    /// Has another thread read the socket until a response has come, which is left for its caller. That may be busy for a
+    /// long time, or lose interest, and a server would not wait for ever to send a large one.
+    pub fn read_in_background(self: &Arc<Self>, id: u32) {
+        let mut state = lock(&self.state);
+        if state.calls.get(&id).is_none_or(|slot| slot.response.is_some()) || !state.awaited.insert(id) {
+            return;
+        }
+        drop(state);
+        let link = self.clone();
+        // Without the thread, the caller reads it when it wants it.
+        _ = background::spawn(move || {
+            let own = link.expect();
+            _ = link.wait_for(own, Instant::now() + RECONNECT_AFTER, |it| {
+                (!it.awaited.contains(&id)).then_some(())
+            });
+            link.forget(own);
+            lock(&link.state).awaited.remove(&id);
+        });
+    }
+
+    /// Reads the socket, or sleeps in the place of call `id` while another thread does, until `found` has a result.
+    fn wait_for<T>(
+        &self,
+        id: u32,
+        until: Instant,
+        found: impl Fn(&mut State) -> Option<T>,
+    ) -> Result<Option<T>, String> {
         let mut state = lock(&self.state);
         let result = loop {
-            if let Some(response) = state.take(id) {
-                break Ok(Some(response));
+            if let Some(found) = found(&mut state) {
+                break Ok(Some(found));
             }
             if let Some(failure) = &state.failure {
                 break Err(failure.clone());
@@ -403,6 +437,7 @@ impl State {
             (frame::ONE_WAY, _) | (_, Err(_)) => {}
             (_, Ok(_)) => self.is_denied = false,
         }
+        self.awaited.remove(&frame.id);
         let Some(slot) = self.calls.get_mut(&frame.id) else {
             self.health.note_response(frame.id, frame.message, Instant::now());
             return None;

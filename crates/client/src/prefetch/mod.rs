@@ -3,10 +3,12 @@
 //! | what it has been doing | what names the next pages |
 //! | --- | --- |
 //! | reading a leaf and then its neighbour ([`scan`]) | the interior pages above |
-//! | looking up keys that it found in another tree ([`lookups`]) | the rest of that tree's rows |
 //! | reading long values to their ends ([`values`]) | the rows that come next |
 //! | reading leaves in order with gaps, or many under one parent in no order | the interior pages above |
 //! | reading the file in order, as a backup does | counting |
+//!
+//! These need no program, and cost nothing for each row. Whatever seeks by keys is left to a [scout](crate::scouts), and comes here
+//! only if that has lost its way, as it does in a virtual table or after a function of the application's.
 //!
 //! One rule sizes every guess: look back along the same course, count the pages that were read, and ask for
 //! fewer than that ahead. So a guess grows as it comes true, and wastes less than was used. Where leaves are skipped,
@@ -15,8 +17,6 @@
 //! This is pure: it takes what was read and what is at hand, and returns page numbers. A wrong guess, or a
 //! page that is not what it seems, costs only time. journal/prefetch.md has the figures.
 
-mod lookups;
-mod order;
 mod scan;
 mod seen;
 mod values;
@@ -26,7 +26,6 @@ use foldhash::HashSet;
 use pagefold_format::row::Chain;
 use pagefold_format::{Page, PageNo};
 
-use self::lookups::Lookups;
 use self::scan::Scan;
 use self::seen::{Seen, node};
 use self::walk::Sight;
@@ -35,8 +34,6 @@ use self::walk::Sight;
 const SHORTEST_STREAK: usize = 3;
 /// Until a transaction has read this many leaves it is taken for a few point lookups.
 const FEWEST_LOOKUPS: usize = 12;
-/// After this many misses without a guess of half as many pages, only one miss in this many searches for lookups.
-const TIMEOUT: usize = 16;
 
 /// Fetching so many more pages costs less than one more round trip.
 const PAGES_FOR_A_ROUND_TRIP: usize = 16;
@@ -47,8 +44,6 @@ const MOST_UNGUESSED: usize = 64;
 #[derive(Default)]
 pub struct Predictor {
     seen: Seen,
-    /// Misses since the last large guess.
-    failures: usize,
     /// How many pages this transaction has had to ask for.
     asked: usize,
     /// How many of those it has asked for alone.
@@ -72,7 +67,7 @@ impl Predictor {
     pub fn rest(&mut self) {
         self.seen.rest();
         self.families.clear();
-        (self.failures, self.asked, self.unguessed) = (0, 0, 0);
+        (self.asked, self.unguessed) = (0, 0);
     }
 
     /// Whether a guess is worth trying. A short transaction pays for no more than this question.
@@ -105,7 +100,6 @@ impl Predictor {
         let size = size(&chains);
         self.unguessed += usize::from(size <= 1);
         self.asked += size.max(1);
-        self.failures = if size < TIMEOUT / 2 { self.failures + 1 } else { 0 };
         if size > 1 { chains } else { Vec::new() }
     }
 
@@ -114,23 +108,14 @@ impl Predictor {
         let leaf = value.as_ref().and_then(values::Value::leaf).unwrap_or(missed);
         let scan = Scan::find(sight, leaf);
         let scanned = scan.as_ref().map_or(0, |scan| scan.streak.length);
-        let searches = self.seen.pace.leaves >= FEWEST_LOOKUPS
-            && scanned < sight.window
-            && (self.failures < TIMEOUT || self.failures.is_multiple_of(TIMEOUT));
-        let lookups = searches.then(|| Lookups::find(sight, leaf)).flatten();
-        let lookups = lookups.filter(|lookups| lookups.streak.length > scanned);
-
         let mut chains = match value {
-            Some(value) => value.ahead(sight, lookups.as_ref(), self.asked),
+            Some(value) => value.ahead(sight, self.asked),
             None => vec![Chain::single(missed)],
         };
-        let may_skip = lookups.is_none() && self.seen.pace.leaves >= FEWEST_LOOKUPS && scanned < sight.window;
+        let may_skip = self.seen.pace.leaves >= FEWEST_LOOKUPS && scanned < sight.window;
         let skipping = may_skip.then(|| Scan::with_gaps(sight, leaf)).flatten();
-        let pages = match (lookups, skipping.filter(|it| it.streak.length > scanned).or(scan)) {
-            (Some(lookups), _) => lookups.ahead(),
-            (None, Some(scan)) => scan.ahead(),
-            (None, None) => Vec::new(),
-        };
+        let scan = skipping.filter(|it| it.streak.length > scanned).or(scan);
+        let pages = scan.map(|scan| scan.ahead()).unwrap_or_default();
         chains.extend(pages.into_iter().filter(|page| *page != missed).map(Chain::single));
         chains
     }

@@ -5,7 +5,6 @@
 use pagefold_format::PageNo;
 use pagefold_format::row::Chain;
 
-use super::lookups::{Found, Lookups};
 use super::seen::node;
 use super::walk::{Cell, Direction, Sight, Walk};
 
@@ -36,23 +35,16 @@ impl Value {
         self.row.as_ref().map(|(cell, _)| cell.number)
     }
 
-    /// The rest of this value, and the tails of the next rows of a scan or of `lookups`.
+    /// The rest of this value, and the tails of the next rows of a scan.
     ///
     /// Only the owner sees where a chain goes, so it may send pages that are at hand. The guess is therefore no
     /// larger than what the transaction has `asked` for already, which is little if its cache is warm.
-    pub fn ahead(&self, sight: &Sight<'_>, lookups: Option<&Lookups<'_>>, asked: usize) -> Vec<Chain> {
+    pub fn ahead(&self, sight: &Sight<'_>, asked: usize) -> Vec<Chain> {
         let reach = |behind: usize| sight.reach(self.read + behind).min(asked + 2).max(1) as u32;
         let Some((cell, chain)) = &self.row else {
             return vec![Chain { first: self.next, length: reach(0) }];
         };
-        let tails = |direction| -> Box<dyn Iterator<Item = Chain>> {
-            match lookups {
-                Some(lookups) => {
-                    Box::new(lookups.found(direction).map_while(row).filter_map(|cell| tail(&cell)))
-                }
-                None => Box::new(Walk::rows(sight, cell, direction).filter_map(|cell| tail(&cell))),
-            }
-        };
+        let tails = |direction| Walk::rows(sight, cell, direction).filter_map(|cell| tail(&cell));
         let behind = |direction: Direction| {
             let finished = tails(direction.back()).take_while(|chain| sight.seen.is_finished(*chain));
             let streak = sight.streak(tails(direction.back()).map(|chain| chain.first).take(1));
@@ -71,13 +63,6 @@ impl Value {
             (length > 0).then_some(Chain { length, ..chain })
         });
         chains.collect()
-    }
-}
-
-fn row(found: Found) -> Option<Cell> {
-    match found {
-        Found::Row(cell) => Some(cell),
-        Found::Page(_) => None,
     }
 }
 

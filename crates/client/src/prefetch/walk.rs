@@ -133,14 +133,6 @@ impl<'a> Walk<'a> {
         })
     }
 
-    /// The nearest divider in this direction, which bounds the keys of the page that the walk started from.
-    pub fn divider(&self) -> Option<Cell> {
-        self.frames.iter().rev().find_map(|frame| {
-            let slot = frame.slot + self.direction as isize;
-            (0..slots(&frame.node())).contains(&slot).then(|| frame.cell(slot / 2))
-        })
-    }
-
     fn enter(&mut self, number: PageNo) -> Step {
         let (depth, page) = (self.frames.len(), self.sight.page(number));
         let found = page.as_ref().map(|page| node(number, page));

@@ -42,6 +42,12 @@ pub trait Statements: Send {
     fn fingerprint(&self) -> Option<u64>;
     /// Its literals and bound parameters, in order. `None` if they are too long to be worth looking at.
     fn values(&self) -> Option<Key>;
+    /// Tells the run of the statement that SQLite is stepping from any other.
+    fn run(&self) -> Option<u64>;
+    /// That statement's program. `None` if it can't be read, as it can't while a trigger is running.
+    fn program(&self) -> Option<pagefold_scout::Program>;
+    /// What works out SQLite's own functions for a scout, outside the application's connection.
+    fn functions(&self) -> Box<dyn pagefold_scout::Functions>;
     /// The trees that the running statements are seen to use. `None` if they can't be looked at, or rewrite the whole file.
     fn trees(&self) -> Option<TreeSet>;
     /// What it takes to build its index for other rows, if it is such a statement.
@@ -85,6 +91,7 @@ impl KeyModels {
 #[derive(Default)]
 pub struct StatementPrefetcher {
     statements: Option<Box<dyn Statements>>,
+    functions: Option<Box<dyn pagefold_scout::Functions>>,
     /// This transaction's statements that have had to ask for something, with their values if they are to be studied.
     met: Vec<(u64, Option<Key>)>,
 }
@@ -100,6 +107,12 @@ pub enum Occasion {
 impl StatementPrefetcher {
     pub fn statements(&self) -> Option<&dyn Statements> {
         self.statements.as_deref()
+    }
+
+    /// What a scout needs of SQLite.
+    pub fn for_scouts(&mut self) -> Option<(&dyn Statements, &mut dyn pagefold_scout::Functions)> {
+        let statements = self.statements.as_deref()?;
+        Some((statements, &mut **self.functions.get_or_insert_with(|| statements.functions())))
     }
 
     pub fn watch(&mut self, statements: impl Statements + 'static) {
@@ -180,7 +193,7 @@ impl StatementPrefetcher {
 
     /// The running statement's key model and values, if there is a use for them.
     fn meet_statement(&mut self, key_models: &KeyModels, read_set: &ReadSet) -> Option<(Arc<KeyModel>, Key)> {
-        let Self { statements, met } = self;
+        let Self { statements, met, .. } = self;
         let statements = statements.as_ref().filter(|_| read_set.pages().len() <= MOST_KEPT_PAGES)?;
         let statement = statements.fingerprint()?;
         let is_new = met.len() < MOST_KEPT_PAGES && met.iter().all(|(other, _)| *other != statement);

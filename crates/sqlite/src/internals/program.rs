@@ -18,8 +18,17 @@ use super::structs::*;
 use crate::api::Api;
 use crate::{ffi, query};
 
-/// A program that takes more memory than this, some 8,000 instructions, is not worth following.
-const LARGEST_LISTING: usize = 640 << 10;
+/// A program that takes more memory than this, some 8,000 instructions, is not worth a dry run.
+const FOR_DRY_RUN: Limits = Limits { listing: 640 << 10, value: LONGEST_VALUE };
+/// A scout's may have a list of as many values as SQLite can bind, or one text that holds them all.
+const FOR_SCOUT: Limits = Limits { listing: 16 << 20, value: 4 << 20 };
+
+/// The most bytes in a listing, and in a literal that it does not take for unknown.
+#[derive(Clone, Copy)]
+struct Limits {
+    listing: usize,
+    value: usize,
+}
 
 /// Its program where nothing is attached. It opens `main` for writing, and then `temp` if that exists.
 const BEGIN_IMMEDIATE: [&str; 6] = ["Init", "Transaction", "Transaction", "AutoCommit", "Halt", "Goto"];
@@ -106,6 +115,7 @@ struct Reader<'a> {
     /// The triggers' routines that have been met.
     called: Vec<*const SubProgram>,
     bytes: usize,
+    limits: Limits,
 }
 
 impl Layout {
@@ -113,13 +123,29 @@ impl Layout {
     ///
     /// The statement must be of the SQLite that `api` and this are of, and the caller must hold its connection's mutex.
     pub unsafe fn listing(&self, api: Api, statement: *mut ffi::Stmt) -> Result<Listing, Unsupported> {
+        // SAFETY: the caller's promise.
+        unsafe { self.listing_within(api, statement, FOR_DRY_RUN) }
+    }
+
+    /// The routines of a [`Layout::listing`] that may be far larger.
+    pub unsafe fn routines_for_scout(&self, api: Api, statement: *mut ffi::Stmt) -> Option<Vec<Vec<Listed>>> {
+        // SAFETY: the caller's promise.
+        Some(unsafe { self.listing_within(api, statement, FOR_SCOUT) }.ok()?.routines)
+    }
+
+    unsafe fn listing_within(
+        &self,
+        api: Api,
+        statement: *mut ffi::Stmt,
+        limits: Limits,
+    ) -> Result<Listing, Unsupported> {
         // SAFETY: the caller's promise. A statement owns its routines.
         unsafe {
             if self.is_in_routine(statement) {
                 return Err(Unsupported::Malformed);
             }
             let statement = statement.cast::<Vdbe>();
-            let mut reader = Reader { api, layout: self, statement, called: Vec::new(), bytes: 0 };
+            let mut reader = Reader { api, layout: self, statement, called: Vec::new(), bytes: 0, limits };
             let mut heads = Vec::new();
             let mut routines =
                 vec![reader.routine((*statement).instructions, (*statement).count, &mut heads)?];
@@ -138,7 +164,8 @@ impl Layout {
                 return false;
             }
             let (statement, mut heads) = (statement.cast::<Vdbe>(), listing.heads.iter());
-            let mut reader = Reader { api, layout: self, statement, called: Vec::new(), bytes: 0 };
+            let mut reader =
+                Reader { api, layout: self, statement, called: Vec::new(), bytes: 0, limits: FOR_DRY_RUN };
             let mut next = Some(((*statement).instructions, (*statement).count));
             for (index, routine) in listing.routines.iter().enumerate() {
                 let Some((first, _)) = next.filter(|(_, count)| *count as usize == routine.len()) else {
@@ -316,12 +343,30 @@ impl Layout {
 
     /// One of a statement's bound values, counted from 1. The contract is that of [`Layout::listing`].
     pub unsafe fn binding(&self, api: Api, statement: *mut ffi::Stmt, index: usize) -> Value {
+        // SAFETY: the caller's promise.
+        unsafe { self.binding_up_to(api, statement, index, LONGEST_VALUE) }
+    }
+
+    /// The same for one that may be as long as a literal of [`Layout::routines_for_scout`].
+    pub unsafe fn long_binding(&self, api: Api, statement: *mut ffi::Stmt, index: usize) -> Value {
+        // SAFETY: the caller's promise.
+        unsafe { self.binding_up_to(api, statement, index, FOR_SCOUT.value) }
+    }
+
+    unsafe fn binding_up_to(
+        &self,
+        api: Api,
+        statement: *mut ffi::Stmt,
+        index: usize,
+        longest: usize,
+    ) -> Value {
         // SAFETY: the statement has that many values.
         unsafe {
             if !(1..=api.bind_parameter_count(statement) as usize).contains(&index) {
                 return Value::Unknown;
             }
-            query::copy_of(api, (*statement.cast::<Vdbe>()).bindings.byte_add(self.value_size * (index - 1)))
+            let value = (*statement.cast::<Vdbe>()).bindings.byte_add(self.value_size * (index - 1));
+            query::copy_up_to(api, value, longest)
         }
     }
 
@@ -369,7 +414,7 @@ impl Reader<'_> {
     ) -> Result<Vec<Listed>, Unsupported> {
         let count = usize::try_from(count).map_err(|_| Unsupported::Malformed)?;
         self.bytes += count.saturating_mul(size_of::<Listed>());
-        let mut routine = Vec::with_capacity(count.min(LARGEST_LISTING / size_of::<Listed>()));
+        let mut routine = Vec::with_capacity(count.min(self.limits.listing / size_of::<Listed>()));
         for address in 0..count {
             // SAFETY: the routine has that many.
             unsafe {
@@ -377,7 +422,7 @@ impl Reader<'_> {
                 heads.push(raw.into());
                 routine.push(self.instruction(raw));
             }
-            if self.bytes > LARGEST_LISTING {
+            if self.bytes > self.limits.listing {
                 return Err(Unsupported::TooLong);
             }
         }
@@ -452,6 +497,11 @@ impl Reader<'_> {
                         Value::Text(it.into())
                     })
                 }
+                // The statement holds on to its table, and that to its module.
+                (None, "VOpen") => {
+                    let name = CStr::from_ptr((*(*pointer.cast::<VTable>()).module).name);
+                    P4::Value(Value::Text(self.copy(name.to_bytes()).into()))
+                }
                 (None, "String") => {
                     self.literal(pointer, raw.operands[0] as usize, |it| Value::Text(it.into()))
                 }
@@ -469,7 +519,7 @@ impl Reader<'_> {
     }
 
     unsafe fn literal(&mut self, start: *mut c_void, length: usize, make: fn(Vec<u8>) -> Value) -> P4 {
-        if length > LONGEST_VALUE {
+        if length > self.limits.value {
             return P4::Value(Value::Unknown);
         }
         // SAFETY: the caller names bytes that the statement owns.

@@ -106,6 +106,19 @@ pub struct CollSeq {
     pub compare: Pointer,
 }
 
+/// A connection's use of a virtual table.
+#[repr(C)]
+pub struct VTable {
+    _connection: Pointer,
+    pub module: *const Module,
+}
+
+#[repr(C)]
+pub struct Module {
+    _methods: Pointer,
+    pub name: *const c_char,
+}
+
 /// `sqlite3_context`.
 #[repr(C)]
 pub struct Context {

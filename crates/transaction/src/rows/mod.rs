@@ -596,9 +596,6 @@ impl RowTransaction {
         number: PageNo,
     ) -> Result<Option<Page>, Error> {
         let was_kept = self.base.get(number).is_some();
-        if !was_kept {
-            context.prefetch(file, number)?;
-        }
         let Some(page) =
             Source::new(file, context, &mut self.base, Layer::Snapshot, OnMiss::Fetch).stored(number)?
         else {

@@ -103,7 +103,7 @@ impl<'a> Source<'a> {
     pub fn stored(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
         if !self.base.0.contains_key(&number) {
             let found = match self.context.cached(self.file.snapshot.version, number) {
-                None if self.on_miss == OnMiss::Fetch => self.context.fetch(self.file.snapshot, number)?,
+                None if self.on_miss == OnMiss::Fetch => self.fetch(number)?,
                 found => found,
             };
             let Some(found) = found else { return Ok(None) };
@@ -113,6 +113,12 @@ impl<'a> Source<'a> {
         self.last_written = *written;
         self.used.insert(number.0);
         Ok(Some(page.clone()))
+    }
+
+    fn fetch(&mut self, number: PageNo) -> Result<Option<(Version, Page)>, Error> {
+        self.context.prefetch(self.file, number)?;
+        let prefetched = self.context.cached(self.file.snapshot.version, number);
+        prefetched.map_or_else(|| self.context.fetch(self.file.snapshot, number), |it| Ok(Some(it)))
     }
 
     /// One of the transaction's own pages, whatever the layer.

@@ -1,0 +1,70 @@
+//! The pages that a scout can see, and the list of those that it has lacked.
+
+use foldhash::HashSet;
+use pagefold_format::row::Chain;
+use pagefold_format::{Page, PageNo};
+
+use crate::machine::Stop;
+use crate::{Found, Pages};
+
+pub struct Sight<'a> {
+    pages: &'a mut dyn Pages,
+    absent: &'a HashSet<PageNo>,
+    /// Whether the machine goes on past a page that is not at hand.
+    pub is_ahead: bool,
+    pub wanted: Vec<Chain>,
+    /// The first pages of those, and of the chains that are coming.
+    lacked: HashSet<PageNo>,
+    /// How many more pages may be lacked.
+    room: usize,
+}
+
+impl<'a> Sight<'a> {
+    pub fn new(pages: &'a mut dyn Pages, absent: &'a HashSet<PageNo>, room: usize) -> Self {
+        Self { pages, absent, is_ahead: false, wanted: Vec::new(), lacked: HashSet::default(), room }
+    }
+
+    /// The first page of a chain that SQLite needs. `None` if the machine is to go on without it.
+    pub fn need(&mut self, chain: Chain) -> Result<Option<Page>, Stop> {
+        match self.pages.find(chain.first) {
+            Found::AtHand(page) => Ok(Some(page)),
+            _ if self.absent.contains(&chain.first) => Ok(None),
+            _ if !self.is_ahead => Err(Stop::Missing(chain.first)),
+            found => Ok(self.take(chain, found)),
+        }
+    }
+
+    /// The same for one that makes no difference to what the statement does next.
+    pub fn wish(&mut self, chain: Chain) -> Option<Page> {
+        let found = self.pages.find(chain.first);
+        self.take(chain, found)
+    }
+
+    fn take(&mut self, chain: Chain, found: Found) -> Option<Page> {
+        if let Found::AtHand(page) = found {
+            return Some(page);
+        }
+        if self.room > 0 && self.lacked.insert(chain.first) {
+            let length = chain.length.min(self.room as u32);
+            self.room -= length as usize;
+            self.wanted.extend(matches!(found, Found::Missing).then_some(Chain { length, ..chain }));
+        }
+        None
+    }
+
+    pub fn lacks(&self, page: PageNo) -> bool {
+        self.lacked.contains(&page)
+    }
+
+    pub fn lacked_count(&self) -> usize {
+        self.lacked.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.room == 0
+    }
+
+    pub fn narrow(&mut self, room: usize) {
+        self.room = self.room.min(room);
+    }
+}
