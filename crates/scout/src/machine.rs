@@ -4,7 +4,7 @@
 
 use std::cmp::Ordering;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use pagefold_bytecode::Opcode::*;
 use pagefold_bytecode::{P4, Value};
 use pagefold_format::PageNo;
@@ -86,7 +86,10 @@ impl<'a> Run<'a> {
     pub fn go_ahead(&mut self, machine: &Machine, ignored_limit: Option<Place>) {
         (self.sight.is_ahead, self.guessed_limit, self.ignored_limit) = (true, None, ignored_limit);
         (self.spent, self.budget) = (0, STEPS_FOR_A_MISS);
-        self.horizon = FIRST_HORIZON + HORIZON_FOR_A_STEP * machine.steps;
+        // The rows that are left will match about as often as those before them have.
+        let progress = ignored_limit.and_then(|place| machine.limits.get(&place));
+        let expected = progress.map_or(usize::MAX, |it| machine.steps.saturating_mul(it.left) / it.counted);
+        self.horizon = FIRST_HORIZON + expected.min(HORIZON_FOR_A_STEP * machine.steps);
     }
 
     pub fn steps_left(&self) -> usize {
@@ -108,6 +111,14 @@ pub struct Machine {
     pub comparison: Option<Ordering>,
     has_guessed: bool,
     steps: usize,
+    limits: HashMap<Place, Progress>,
+}
+
+/// How far a `LIMIT` has come.
+#[derive(Clone, Default)]
+struct Progress {
+    counted: usize,
+    left: usize,
 }
 
 /// One routine at work: the statement's own, or a trigger's.
@@ -209,19 +220,20 @@ impl Machine {
 
     /// One more row counts towards a `LIMIT`.
     fn count_down(&mut self, register: i32, end: i32, run: &mut Run<'_>) -> Outcome {
-        let (count, place) =
-            (self.frame.registers.get(register).integer(), (self.frame.routine, self.frame.address));
-        let is_doubtful = self.has_guessed || run.sight.is_ahead;
-        if count.is_none() || count == Some(1) && (run.ignores_limits || run.ignored_limit == Some(place)) {
+        let place = (self.frame.routine, self.frame.address);
+        let rows = std::mem::take(&mut run.sight.hidden_rows).max(1) as i64;
+        let Some(count @ 1..) = self.frame.registers.get(register).integer() else { return run.may_stop() };
+        if count <= rows && (run.ignores_limits || run.ignored_limit == Some(place)) {
             return run.may_stop();
         }
-        self.frame
-            .registers
-            .set(register, count.map(|it| Value::Integer(it.saturating_sub(1))).unwrap_or_default())?;
-        if count == Some(1) && is_doubtful {
+        let left = (count - rows).max(0);
+        self.frame.registers.set(register, Value::Integer(left))?;
+        let progress = self.limits.entry(place).or_default();
+        (progress.counted, progress.left) = (progress.counted + 1, left as usize);
+        if left == 0 && (self.has_guessed || run.sight.is_ahead) {
             run.guessed_limit = Some(place);
         }
-        self.branch(Some(count == Some(1)), end)
+        self.branch(Some(left == 0), end)
     }
 
     fn enter(&mut self, instruction: &Instruction) -> Outcome {

@@ -12,6 +12,8 @@ pub struct Sight<'a> {
     absent: &'a HashSet<PageNo>,
     /// Whether the machine goes on past a page that is not at hand.
     pub is_ahead: bool,
+    /// About how many rows the last missing page stands for, if a scan has passed over it.
+    pub hidden_rows: usize,
     pub wanted: Vec<Chain>,
     /// The first pages of those, and of the chains that are coming.
     lacked: HashSet<PageNo>,
@@ -21,7 +23,15 @@ pub struct Sight<'a> {
 
 impl<'a> Sight<'a> {
     pub fn new(pages: &'a mut dyn Pages, absent: &'a HashSet<PageNo>, room: usize) -> Self {
-        Self { pages, absent, is_ahead: false, wanted: Vec::new(), lacked: HashSet::default(), room }
+        Self {
+            pages,
+            absent,
+            is_ahead: false,
+            hidden_rows: 0,
+            wanted: Vec::new(),
+            lacked: HashSet::default(),
+            room,
+        }
     }
 
     /// The first page of a chain that SQLite needs. `None` if the machine is to go on without it.

@@ -34,7 +34,9 @@ pub struct TreeCursor {
     /// From the root down.
     path: Vec<Level>,
     at: At,
+    /// Those of the last leaf that it has seen.
     leaf_depth: usize,
+    leaf_rows: usize,
     /// How many more missing leaves this scan may pass over.
     skips: usize,
 }
@@ -68,7 +70,7 @@ impl Level {
 
 impl TreeCursor {
     pub fn new(root: PageNo, order: Option<Order>) -> Self {
-        Self { root, order, path: Vec::new(), at: At::NoRow, leaf_depth: 0, skips: 0 }
+        Self { root, order, path: Vec::new(), at: At::NoRow, leaf_depth: 0, leaf_rows: 1, skips: 0 }
     }
 
     pub fn root(&self) -> PageNo {
@@ -150,7 +152,7 @@ impl TreeCursor {
             }
         };
         if is_seen {
-            self.leaf_depth = path.len();
+            (self.leaf_depth, self.leaf_rows) = (path.len(), path[path.len() - 1].slots() as usize);
         }
         (self.path, self.skips) = (path, 2 * SKIPS_FOR_A_LEAF);
         self.at = if is_seen { At::Cell } else { hidden };
@@ -194,7 +196,8 @@ impl TreeCursor {
                     let number = node.child(index).filter(|_| depth < DEEPEST).ok_or(Stop::Malformed)?;
                     let Some(page) = sight.need(Chain::single(number))? else {
                         let weight = if depth < self.leaf_depth { SKIPS_FOR_AN_INTERIOR } else { 1 };
-                        self.skips = self.skips.saturating_sub(weight);
+                        (self.skips, sight.hidden_rows) =
+                            (self.skips.saturating_sub(weight), weight * self.leaf_rows);
                         return Ok(At::Hidden(
                             divider.map(|it: i64| it.saturating_add(stride.max(0) as i64)),
                         ));
@@ -208,7 +211,8 @@ impl TreeCursor {
                         child.slot = child.slots();
                     }
                     if !child.node().is_interior() {
-                        (self.leaf_depth, self.skips) = (depth, self.skips + SKIPS_FOR_A_LEAF);
+                        (self.leaf_depth, self.leaf_rows) = (depth, child.slots() as usize);
+                        self.skips += SKIPS_FOR_A_LEAF;
                     }
                     path.push(child);
                 }

@@ -14,9 +14,8 @@ fn cold_queries_stay_within_their_round_trips_and_bytes() {
     };
     for (cases, most) in [
         (&["scan", "scan-down", "scan-without-rowid", "writer-scan", "values-1MB", "values-10KB"][..], 50),
-        (&["index", "index-down", "index-without-rowid", "values-by-index", "join"], 250),
-        (&["index-nocase-key", "index-desc-key", "in-select", "in-select-sparse"], 250),
-        (&["join-computed"], 500),
+        (&["index", "index-down", "index-without-rowid", "values-by-index", "join"], 60),
+        (&["index-nocase-key", "index-desc-key", "in-select", "join-computed"], 60),
     ] {
         for case in cases {
             assert!(count(case, "round_trips") <= most, "{case}: {costs:#?}");
@@ -29,6 +28,9 @@ fn cold_queries_stay_within_their_round_trips_and_bytes() {
             "{case}: {costs:#?}"
         );
     }
+    assert!(
+        count("in-select-sparse", "round_trips") <= 30 && count("in-select-sparse", "pages_fetched") < 1200
+    );
     assert!(count("values-unread", "pages_fetched") < 1200, "tails were fetched that nobody read");
     assert_eq!(count("warm-point", "round_trips"), 1);
     assert!(count("warm-scan", "bytes_received") <= 64_000);
