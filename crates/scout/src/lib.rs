@@ -12,11 +12,9 @@
 //! `tree` of the database, a `temporary` table, or a `generated` one. `sight` notes what is missing.
 //! journal/scout.md has the figures.
 
-mod cursors;
 mod generated;
 mod machine;
 mod program;
-mod registers;
 mod sight;
 mod temporary;
 mod tree;
@@ -26,9 +24,9 @@ use pagefold_bytecode::Value;
 use pagefold_format::row::Chain;
 use pagefold_format::{Page, PageNo};
 
-use self::machine::{Machine, Run, Stop};
+use self::machine::{Machine, Run};
 pub use self::program::Program;
-use self::sight::Sight;
+use self::sight::{Sight, Stop};
 
 /// Each miss pays for about as many instructions as run in the time of its round trip.
 const STEPS_FOR_A_MISS: usize = 40_000;

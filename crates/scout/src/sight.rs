@@ -4,8 +4,20 @@ use foldhash::HashSet;
 use pagefold_format::row::Chain;
 use pagefold_format::{Page, PageNo};
 
-use crate::machine::Stop;
 use crate::{Found, Pages};
+
+/// Why a machine has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Its instruction can be followed again once this page is at hand.
+    Missing(PageNo),
+    /// It has found as many pages as are wanted.
+    Enough,
+    OutOfSteps,
+    End,
+    /// A page or the program makes no sense.
+    Malformed,
+}
 
 pub struct Sight<'a> {
     pages: &'a mut dyn Pages,

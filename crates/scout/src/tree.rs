@@ -12,8 +12,7 @@ use pagefold_format::search::Cell;
 use pagefold_format::tree::{Direction, Order};
 use pagefold_format::{Page, PageNo, record};
 
-use crate::machine::Stop;
-use crate::sight::Sight;
+use crate::sight::{Sight, Stop};
 
 /// A scan may end at any row. So it passes over only this many missing leaves for each that it has read.
 const SKIPS_FOR_A_LEAF: usize = 2;

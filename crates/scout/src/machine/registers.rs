@@ -10,8 +10,9 @@ use pagefold_bytecode::affinity::{NUMERIC, REAL};
 use pagefold_bytecode::{LONGEST_VALUE, P4, Sorting, Value};
 use pagefold_format::tree::Collation;
 
-use crate::machine::{Flow, Machine, Outcome, Run, Stop};
+use super::{Flow, Machine, Outcome, Run};
 use crate::program::Instruction;
+use crate::sight::Stop;
 use crate::temporary::Values;
 
 const MOST_REGISTERS: usize = 1 << 20;

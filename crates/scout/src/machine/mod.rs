@@ -2,17 +2,19 @@
 //!
 //! A branch that can't be decided falls through. SQLite compiles a `WHERE` so that this means that the row matches.
 
+mod cursors;
+mod registers;
+
 use std::cmp::Ordering;
 
 use foldhash::{HashMap, HashSet};
 use pagefold_bytecode::Opcode::*;
 use pagefold_bytecode::{P4, Value};
-use pagefold_format::PageNo;
 
-use crate::cursors::Cursors;
+use self::cursors::Cursors;
+use self::registers::Registers;
 use crate::program::Instruction;
-use crate::registers::Registers;
-use crate::sight::Sight;
+use crate::sight::{Sight, Stop};
 use crate::{Functions, STEPS_FOR_A_MISS, STEPS_FOR_A_PAGE};
 
 /// Triggers within triggers. A scout's own writes are not there to end a recursion.
@@ -21,19 +23,6 @@ const DEEPEST_TRIGGER: usize = 16;
 const FIRST_HORIZON: usize = 600;
 const HORIZON_FOR_A_STEP: usize = 4;
 const OE_IGNORE: i32 = 4;
-
-/// Why a machine has stopped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stop {
-    /// Its instruction can be followed again once this page is at hand.
-    Missing(PageNo),
-    /// It has found as many pages as are wanted.
-    Enough,
-    OutOfSteps,
-    End,
-    /// A page or the program makes no sense.
-    Malformed,
-}
 
 pub enum Flow {
     Next,

@@ -8,11 +8,11 @@ use pagefold_bytecode::{P4, Sorting, Value};
 use pagefold_format::tree::Direction::{self, Backward, Forward};
 use pagefold_format::{PageNo, record};
 
+use super::registers::holds;
+use super::{Flow, Machine, Outcome, Run};
 use crate::generated::{Generator, Rows};
-use crate::machine::{Flow, Machine, Outcome, Run, Stop};
 use crate::program::Instruction;
-use crate::registers::holds;
-use crate::sight::Sight;
+use crate::sight::{Sight, Stop};
 use crate::temporary::{Row, Table};
 use crate::tree::TreeCursor;
 
