@@ -10,7 +10,7 @@ const FEWEST_MISSES: u32 = 2;
 /// An application may keep a few cursors open, and step them in turn.
 const MOST_RUNS: usize = 4;
 /// One that has been astray this often in a row is asked ever more rarely.
-const PATIENCE: u32 = 8;
+const MOST_STRAYS: u32 = 8;
 
 /// One transaction's.
 #[derive(Default)]
@@ -45,7 +45,7 @@ impl Scouts {
             return None;
         }
         run.strays = run.strays.saturating_add(1);
-        if run.strays > PATIENCE && !run.strays.is_multiple_of(1 << (run.strays.ilog2() / 2 + 1)) {
+        if run.strays > MOST_STRAYS && !run.strays.is_multiple_of(1 << (run.strays.ilog2() / 2 + 1)) {
             return None;
         }
         if run.scout.is_none() {

@@ -24,7 +24,7 @@ const SIDE_BY_SIDE: usize = 4;
 /// A transaction that has asked the owner less often than this, and has read few leaves, is taken for a short one.
 const FEWEST_REQUESTS: usize = 2;
 /// A page whose batch takes longer than this is asked for by itself, with all the care of an ordinary read.
-const PATIENCE: Duration = Duration::from_secs(2);
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 /// What a transaction has of its snapshot.
 struct Holdings<'a> {
@@ -137,7 +137,7 @@ impl TransactionContext<'_> {
             return;
         }
         let request = Request::Prefetch { snapshot: snapshot.version, chains: chains.clone() };
-        match self.session.remote.send(&request, &mut Deadline::after(PATIENCE)) {
+        match self.session.remote.send(&request, &mut Deadline::after(LONGEST_WAIT)) {
             Ok(call) => batches.add(call, &chains, &self.session.process),
             Err(_) => batches.has_failed = true,
         }
@@ -148,11 +148,11 @@ impl TransactionContext<'_> {
         let batches = &mut self.advice.ahead.batches;
         let outcome = loop {
             let Some(call) =
-                batches.call(place).filter(|it| it.has_response() || it.sent.elapsed() < PATIENCE)
+                batches.call(place).filter(|it| it.has_response() || it.sent.elapsed() < LONGEST_WAIT)
             else {
                 return Ok(());
             };
-            if let Some(outcome) = self.session.remote.wait(call, PATIENCE) {
+            if let Some(outcome) = self.session.remote.wait(call, LONGEST_WAIT) {
                 break outcome;
             }
         };
