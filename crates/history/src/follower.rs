@@ -61,7 +61,7 @@ pub struct Follower {
     /// The pages that were written up to this version have been brought into the cache.
     built_through: Version,
     /// So have all before this one.
-    next_page: u32,
+    next_page: PageNo,
 }
 
 /// The reads that a takeover makes before its first write. They can be made before the database has been won.
@@ -163,7 +163,7 @@ impl Follower {
             prover: None,
             copies: Copies::default(),
             built_through: Version(0),
-            next_page: 1,
+            next_page: PageNo::FIRST,
         }
     }
 
@@ -247,14 +247,26 @@ impl Follower {
     /// just when all of its clients have been kept waiting.
     pub async fn preload(&mut self) -> Result<(), Error> {
         let Some(versions) = self.versions() else { return Ok(()) };
-        let head = versions.head();
-        let (first, end) = (self.next_page, head.shape.page_count.saturating_add(1));
-        if first < end && head.shape.file_size() <= self.archive.options.cache_bytes / 4 {
-            let end = end.min(first + PAGES_IN_A_STEP);
-            versions.read_many(&Vec::from_iter((first..end).map(PageNo)), head.version).await?;
-            self.next_page = end;
-        }
+        self.next_page = versions.preload_from(self.next_page).await?.unwrap_or(self.next_page);
         Ok(())
+    }
+}
+
+impl Versions {
+    /// Whether all of the database may be kept in the cache.
+    pub fn is_small(&self) -> bool {
+        self.head().shape.file_size() <= self.archive.options.cache_bytes / 4
+    }
+
+    /// Brings some pages of a small database into the cache, and says where to go on. `None` if there was nothing to do.
+    pub async fn preload_from(&self, PageNo(first): PageNo) -> Result<Option<PageNo>, Error> {
+        let head = self.head();
+        let end = head.shape.page_count.saturating_add(1).min(first.saturating_add(PAGES_IN_A_STEP));
+        if first >= end || !self.is_small() {
+            return Ok(None);
+        }
+        self.read_many(&Vec::from_iter((first..end).map(PageNo)), head.version).await?;
+        Ok(Some(PageNo(end)))
     }
 }
 

@@ -104,6 +104,8 @@ pub enum Up<R = Request> {
     Lose(ClientNo, Handle, AbortReason),
     /// The relay has answered a writer's statement by itself, as [`Vouch::entry`] lets it.
     Passage(ClientNo, Handle, Passage),
+    /// A writer has been given these pages, so its commit will probably need them. It is sent if [`Vouch::wants_pages`].
+    Warm(Vec<PageNo>),
     /// Part of a long request has come from this client, with its renewals behind it.
     Progress(ClientNo),
     /// It ends a batch. Each gets one [`Down::Vouch`], in order.
@@ -177,6 +179,8 @@ pub struct Vouch {
     pub stopwatch: Reading,
     /// While there is one, the relay may for a moment answer an `Acquire` that wants only pages.
     pub entry: Option<OpenEntry>,
+    /// False if the owner has all of the database in memory.
+    pub wants_pages: bool,
 }
 
 /// What an owner has granted a writer. One that begins it says all that a [`Vouch`] does.

@@ -223,4 +223,15 @@ impl Decider for Client {
     fn lose(&self, caller: Caller, reason: AbortReason) {
         self.uplink.tell(&Up::Lose(self.number, caller.handle, reason));
     }
+
+    fn note_answer(&self, answer: &transaction::Answer) {
+        use transaction::Answer::{Acquired, BegunWriting};
+        if let BegunWriting { pages, grant, .. } | Acquired { pages, grant, .. } = answer
+            && self.uplink.wants_pages.load(Relaxed)
+            && !(pages.is_empty() && grant.kept.is_empty())
+        {
+            let sent = pages.iter().map(|(page, _)| *page);
+            self.uplink.tell(&Up::Warm(sent.chain(grant.kept.iter().copied()).collect()));
+        }
+    }
 }

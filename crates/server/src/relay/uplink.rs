@@ -44,6 +44,8 @@ pub struct Uplink {
     pub(super) began: Instant,
     is_attached: Arc<AtomicBool>,
     is_silent: AtomicBool,
+    /// As the owner has last said.
+    pub(super) wants_pages: AtomicBool,
     trunk: Arc<dyn Peer>,
     state: Mutex<State>,
     /// A batch waits for its time.
@@ -105,6 +107,7 @@ impl Uplink {
             began: Instant::now(),
             is_attached,
             is_silent: false.into(),
+            wants_pages: false.into(),
             trunk,
             state: state.into(),
             knock: Notify::new(),
@@ -234,7 +237,8 @@ impl Uplink {
         let mut readers = state.batches.answer().ok_or("the owner has answered no question")?;
         state.entry =
             vouch.as_mut().ok().and_then(|it| it.entry.take()).map(|it| (Instant::now(), it.into()));
-        if let Ok(Vouch { gap, stopwatch, .. }) = vouch {
+        if let Ok(Vouch { gap, stopwatch, wants_pages, .. }) = vouch {
+            self.wants_pages.store(wants_pages, SeqCst);
             state.batches.gap = gap;
             state.offset = StopwatchOffset { owners: stopwatch, own: expiry::reading() };
         }

@@ -48,6 +48,9 @@ pub trait Decider: Send + Sync + 'static {
 
     /// Passes on the locks of a writer whose reads have turned out to be stale.
     fn lose(&self, caller: Caller, reason: AbortReason);
+
+    /// Sees the answer to a writer's statement, whose pages its commit will need.
+    fn note_answer(&self, _: &Answer) {}
 }
 
 impl Served {
@@ -83,11 +86,14 @@ impl Served {
             }),
             Decision::FirstStatement { needs, lock_hints, validation_mode, grant } => {
                 self.promptly(reply, async move {
-                    this.reader.begun_writing(seen, lock_hints, validation_mode, lookups, &needs, grant).await
+                    let begun =
+                        this.reader.begun_writing(seen, lock_hints, validation_mode, lookups, &needs, grant);
+                    begun.await.inspect(|answer| decider.note_answer(answer))
                 })
             }
             Decision::LaterStatement { acquire, newest, grant } => self.promptly(reply, async move {
-                Ok::<_, Refusal>(this.reader.acquired(&acquire, seen, newest, grant).await.unwrap_or_else(
+                let acquired = this.reader.acquired(&acquire, seen, newest, grant).await;
+                Ok::<_, Refusal>(acquired.inspect(|answer| decider.note_answer(answer)).unwrap_or_else(
                     |reason| {
                         decider.lose(caller, reason);
                         Answer::Lost(reason)

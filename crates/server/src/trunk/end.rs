@@ -73,6 +73,7 @@ impl OwnerEnd {
         match node.owners.entry(database).ok_or(Refusal::NotOwner).and_then(add) {
             Ok((trunk, entry)) => {
                 trunk.flush();
+                entry.owner.trunks.warmth.preload(entry.owner.history().versions());
                 let (node, clients) = (node.clone(), BTreeMap::new());
                 Some(Self { node, admission_queue, security, entry, trunk, clients, manifest: None })
             }
@@ -127,6 +128,9 @@ impl OwnerEnd {
                     self.entry.owner.note_passage(Caller { peer: session.peer_id(), handle }, passage);
                 }
             }
+            Up::Warm(pages) => {
+                self.entry.owner.trunks.warmth.read(self.entry.owner.history().versions(), pages)
+            }
             Up::Progress(client) => {
                 self.clients.get_mut(&client).into_iter().for_each(|it| it.session.note_progress())
             }
@@ -167,6 +171,7 @@ impl OwnerEnd {
             gap: BATCH_EVERY * owner.trunks.count() as u32,
             stopwatch: expiry::reading(),
             entry: owner.open_entry(),
+            wants_pages: owner.trunks.warmth.wants_pages(),
         })
     }
 

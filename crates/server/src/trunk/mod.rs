@@ -9,6 +9,7 @@ mod jobs;
 pub mod proof;
 mod queue;
 mod set;
+mod warmth;
 
 pub use self::client::RelayedClient;
 pub use self::end::OwnerEnd;

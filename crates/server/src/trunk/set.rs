@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::Trunk;
+use super::warmth::Warmth;
 use crate::contact::Secret;
 use crate::reply::Peer;
 
@@ -19,6 +20,7 @@ pub struct Trunks {
     is_held: Arc<AtomicBool>,
     /// Read once, since a stranger can ask for a proof.
     pub secret: OnceCell<Secret>,
+    pub(super) warmth: Arc<Warmth>,
 }
 
 struct State {
@@ -36,7 +38,7 @@ impl Trunks {
     /// For an owner that begins at this commit.
     pub fn after(head: Commit) -> Self {
         let state = State { trunks: Vec::new(), pushed: head, has_ended: false };
-        Self { state: state.into(), is_held: Arc::default(), secret: OnceCell::new() }
+        Self { state: state.into(), is_held: Arc::default(), secret: OnceCell::new(), warmth: Warmth::new() }
     }
 
     /// Queues a durable write of the log, which ends with `last`. Call it before the head moves, and drop the result after.
