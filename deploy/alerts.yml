@@ -83,6 +83,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Many transactions of {{ $labels.database }} lose. Run `pagefold hot`."
+      - alert: PagefoldLockIsHeld
+        expr: pagefold_lock_age_seconds > 30 and max_over_time(pagefold_lock_waiters[2m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "One transaction has kept the writers of {{ $labels.database }} waiting for long. Run `pagefold locks`."
       - alert: PagefoldConnectionsFallBack
         expr: rate(pagefold_connection_fallbacks_total[15m]) > 0
         for: 15m

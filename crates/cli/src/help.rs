@@ -9,7 +9,7 @@ const GROUPS: [(&str, &[&str]); 7] = [
     ("Databases", &["list", "create", "info", "set", "fork", "drop", "undrop"]),
     ("Many databases at once", &["migrate", "sql", "query", "changes"]),
     ("History", &["log", "diff", "blame", "verify", "restore", "retention", "hold", "gc", "trust-dates"]),
-    ("Load and health", &["status", "top", "usage", "queries", "hot", "console", "doctor"]),
+    ("Load and health", &["status", "top", "usage", "queries", "hot", "locks", "console", "doctor"]),
     ("Running a cluster", &["cluster", "node", "move", "token", "bench"]),
     ("Disasters", &["backup", "recover", "follow", "promote", "settle"]),
 ];

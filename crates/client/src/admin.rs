@@ -1,5 +1,7 @@
 //! Managing databases and their history.
 
+mod locks;
+
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 

@@ -194,6 +194,8 @@ pub enum Manage {
     SetExactTables(#[serde(deserialize_with = "crate::bounded::list")] Vec<String>),
     /// Shows those names.
     ExactTables,
+    /// Shows or ends the holds on its lock.
+    Locks(crate::locks::Request),
 }
 
 impl Manage {
@@ -204,6 +206,7 @@ impl Manage {
             Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) | TrustDates(..) => true,
             SetExactTables(_) => true,
             ExactTables => false,
+            Locks(request) => matches!(request, crate::locks::Request::SetIdleLimit(_)),
             // A follower has the source to go by, however late a step comes.
             Region(_) => false,
             // The server does these unasked too.
@@ -284,6 +287,8 @@ pub enum Answer {
     ExactTables(ExactTables),
     /// For `Relays`. A database that has none is left out.
     Relays(Vec<(Name, Vec<crate::placement::RelayReport>)>),
+    /// For `Locks`.
+    Locks(crate::locks::Locks),
 }
 
 /// The tables that keep exact ids, though a database's others have loose ones.

@@ -13,6 +13,7 @@ pub mod feed;
 pub mod frame;
 mod handle;
 pub mod identity;
+pub mod locks;
 pub mod log_objects;
 mod message;
 mod name;

@@ -267,6 +267,9 @@ pub enum HeldLock {
     },
     /// None that could be given back. The writer only asks whether it has one.
     Nothing,
+    /// The exclusive lock, whose holder has been idle for so long, and would hear if it lost it. The answer `Lost` asks it to
+    /// fail its transaction, and to give the lock up.
+    Endable(LockName, Duration),
 }
 
 impl HeldLock {

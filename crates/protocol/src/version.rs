@@ -51,6 +51,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             )) => ProtocolVersion::V7,
             Self::CompareVia(..) | Self::Cluster(crate::admin::Cluster::Relays(_)) => ProtocolVersion::V7,
             Self::Manage(_, Manage::SetExactTables(_) | Manage::ExactTables) => ProtocolVersion::V7,
+            Self::Manage(_, Manage::Locks(_)) => ProtocolVersion::V7,
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
             Self::Counted(_, change) => change.uncounted::<T>().since(),
             _ => ProtocolVersion::OLDEST,
@@ -85,7 +86,10 @@ impl<T: Borrow<transaction::Request>> Request<T> {
 
 impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
-        if matches!(self, Self::CommitDated(..)) { ProtocolVersion::V7 } else { ProtocolVersion::OLDEST }
+        match self {
+            Self::CommitDated(..) | Self::Reclaim(transaction::HeldLock::Endable(..)) => ProtocolVersion::V7,
+            _ => ProtocolVersion::OLDEST,
+        }
     }
 }
 
@@ -102,6 +106,7 @@ impl Answer {
         match self {
             Self::Admin(crate::admin::Answer::Relays(_)) => ProtocolVersion::V7,
             Self::ComparedBy(..) | Self::Relays(..) => ProtocolVersion::V7,
+            Self::Admin(crate::admin::Answer::Locks(_)) => ProtocolVersion::V7,
             Self::Admin(crate::admin::Answer::Unfinished(..)) => ProtocolVersion::V7,
             Self::Admin(crate::admin::Answer::Region(region::Answer::Attested(_))) => ProtocolVersion::V7,
             Self::Admin(crate::admin::Answer::ExactTables(_)) => ProtocolVersion::V7,

@@ -13,7 +13,7 @@ use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, Log
 use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::audit::Action;
 use pagefold_protocol::feed::{Heads, Mark, Watch};
-use pagefold_protocol::{Answer, At, Name, Refusal, recovery, storage};
+use pagefold_protocol::{Answer, At, Name, Refusal, locks, recovery, storage};
 use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -201,7 +201,7 @@ impl Node {
             }
             _ => (None, None),
         };
-        let action = action_of(&request, &requester.grant, owner.history());
+        let action = action_of(&request, &requester.grant, owner);
         let cleared =
             matches!(request, Manage::Fork { .. }).then(|| cleared_parent(owner, &requester.grant)).flatten();
         // The fork in between is about to go, so it takes no room and stands in for its parent.
@@ -319,6 +319,12 @@ impl Node {
                 let was_disputed = Writers(history).overrule(from, to).await.map_err(refusal::of)?;
                 let outcome = if was_disputed { "is no longer disputed" } else { "was not disputed" };
                 admin::Answer::Described(format!("{outcome} between those times")).into()
+            }
+            Manage::Locks(request) => {
+                if let locks::Request::SetIdleLimit(_) = request {
+                    self.require_upgrade(pagefold_protocol::ProtocolVersion::V7, "set idle-lock").await?;
+                }
+                admin::Answer::Locks(owner.answer_about_locks(request).await?).into()
             }
             Manage::Validation => admin::Answer::Validation(owner.validation()).into(),
             Manage::Settings => admin::Answer::Settings(owner.settings()).into(),
@@ -470,7 +476,8 @@ pub async fn let_brief_pins_lapse(owner: &Owner) {
 }
 
 /// What the cluster's log says of a request, if it is one that is logged: a verb, and its arguments.
-fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'static str, String)> {
+fn action_of(request: &Manage, grant: &Grant, owner: &Owner) -> Option<(&'static str, String)> {
+    let history = owner.history();
     let head = history.head().version;
     Some(match request {
         Manage::Drop => ("drop", format!("at version {head}, for good")),
@@ -502,6 +509,11 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         Manage::Set(setting) => ("set", setting.to_string()),
         Manage::SetExactTables(names) => ("set", format!("ids loose --exact {}", names.join(","))),
         Manage::Move(server) => ("move", format!("to {server}")),
+        Manage::Locks(locks::Request::End(number)) => ("end-lock", owner.describe_hold(*number)),
+        Manage::Locks(locks::Request::SetIdleLimit(limit)) => {
+            ("set", format!("idle-lock {}", limit.map_or_else(|| "off".into(), words::duration)))
+        }
+        Manage::Locks(locks::Request::Outline | locks::Request::Show) => return None,
         Manage::Unassign => ("move", "to wherever it fits".into()),
         Manage::Collect(_) => ("gc", format!("at version {head}")),
         Manage::Storage(storage::Request::ForgetStoppedServers) => {

@@ -12,6 +12,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use pagefold_protocol::admin::Activity;
 use pagefold_protocol::fallbacks::ValidationReport;
+use pagefold_protocol::locks::Locks;
 use pagefold_protocol::obstacle::Obstacle;
 use pagefold_protocol::placement::ServerPlacement;
 use pagefold_protocol::usage::Load;
@@ -82,6 +83,13 @@ const SCHEDULER: [Figure<Gauges>; 6] = [
     ("lowest_concurrency_limit", MetricType::Gauge, "The lowest limit on a class that is waited at", |it| {
         it.lowest_concurrency_limit as f64
     }),
+];
+
+const LOCKS: [Figure<Locks>; 2] = [
+    ("lock_age_seconds", MetricType::Gauge, "The age of the oldest hold on a lock", |it| {
+        it.holds.first().map_or(0.0, |hold| hold.age.as_secs_f64())
+    }),
+    ("lock_waiters", MetricType::Gauge, "Writers that wait while a lock is held", |it| it.waiters as f64),
 ];
 
 const LOAD: [Figure<Load>; 4] = [
@@ -244,6 +252,7 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
     registry.register_collector(Box::new(Databases::of(&databases, &VALIDATION, Owner::validation)));
     registry.register_collector(Box::new(Databases::of(&databases, &SCHEDULER, Owner::gauges)));
     registry.register_collector(Box::new(Databases::of(&databases, &LOAD, Owner::total_load)));
+    registry.register_collector(Box::new(Databases::of(&databases, &LOCKS, Owner::locks)));
     registry.register_collector(Box::new(Obstacles::of(&databases)));
     registry.register_collector(Box::new(StageMetrics));
     if let Some(space) =

@@ -33,6 +33,11 @@ pub trait Peer: Send + Sync {
     /// Sends whole frames without blocking. If the client is gone, or too far behind, it is dropped.
     fn send(&self, frames: &[u8]);
 
+    /// Where its connection comes from, if that is known.
+    fn address(&self) -> Option<std::net::SocketAddr> {
+        None
+    }
+
     /// Present if it is behind a relay, which has the pages itself.
     fn as_relayed(&self) -> Option<&RelayedClient> {
         None
@@ -104,6 +109,11 @@ impl Reply {
             traffic: None,
             author: Author::default(),
         }
+    }
+
+    /// Its client, without counting as a request of that client's.
+    pub fn weak_peer(&self) -> std::sync::Weak<dyn Peer> {
+        Arc::downgrade(&self.peer)
     }
 
     /// Charges for the answer that is about to be put together, and says whether there was room. Others wait for

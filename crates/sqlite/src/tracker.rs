@@ -443,9 +443,9 @@ impl StatementAccounts<'_> {
         }
     }
 
-    /// The transaction has ended before SQLite knew of it.
-    pub fn forget_run(&mut self) {
-        if let Some(outline) = self.dry_runs.begun.take() {
+    /// The transaction has ended before SQLite knew of it, perhaps for want of a predicate lock that it `needed`.
+    pub fn forget_run(&mut self, needed: bool) {
+        if let Some(outline) = self.dry_runs.begun.take().filter(|_| needed) {
             self.connection.note_fallback(&outline, NO_PREDICATE_LOCK);
         }
         self.machine.forget_transaction();

@@ -35,6 +35,10 @@ tests:
       - {series: 'pagefold_conflicts_total{instance="sick"}', values: 0+3000x90}
       - {series: 'pagefold_connection_fallbacks_total{instance="sound"}', values: 5+0x90}
       - {series: 'pagefold_connection_fallbacks_total{instance="sick"}', values: 0+5x90}
+      - {series: 'pagefold_lock_age_seconds{instance="sound"}', values: 0+60x90}
+      - {series: 'pagefold_lock_age_seconds{instance="sick"}', values: 0+60x90}
+      - {series: 'pagefold_lock_waiters{instance="sound"}', values: 0+0x90}
+      - {series: 'pagefold_lock_waiters{instance="sick"}', values: 3+0x90}
       - {series: 'pagefold_pack_store_free_bytes{instance="sound"}', values: 50+0x90}
       - {series: 'pagefold_pack_store_free_bytes{instance="sick"}', values: 4+0x90}
       - {series: 'pagefold_pack_store_size_bytes{instance="sound"}', values: 100+0x90}
@@ -42,7 +46,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 14}]
       - expr: ALERTS{instance="sound"}
         eval_time: 80m
         exp_samples: []

@@ -27,6 +27,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             args.name
         )]);
     }
+    // A server of the last release has no such setting.
+    let idle_lock = admin.outline_of_locks(args.name.as_str()).ok().and_then(|it| it.idle_limit);
     let hold = admin.hold(args.name.as_str(), None)?;
     let storage = admin.storage(args.name.as_str())?;
     let storage = storage.as_ref();
@@ -52,6 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "ids": ids,
         "exact_ids_in": (!exact.names.is_empty()).then(|| exact.names.join(",")),
         "secure_delete": if storage.is_some_and(|it| it.zeroes) { "on" } else { "off" },
+        "idle_lock": idle_lock.map_or_else(|| "off".into(), output::duration),
         "held_until": hold.map(output::time),
         "stored": stored_bytes,
         "owner": owner,

@@ -35,6 +35,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let admin = admin()?;
     let listings = args.pattern.map_or_else(|| admin.list(), |pattern| pattern.list(&admin))?.into_iter();
-    let row = |db: pagefold_client::Listing| json!({"name": db.name, "created": output::time(db.created), "group": db.group});
+    let row = |db: pagefold_client::Listing| json!({"name": db.name, "id": db.id.to_string(), "created": output::time(db.created), "group": db.group});
     args.format.rows(listings.map(row).collect())
 }

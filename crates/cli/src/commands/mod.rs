@@ -22,6 +22,7 @@ mod import;
 mod info;
 mod link;
 mod list;
+mod locks;
 mod log;
 mod machine_metrics;
 mod migrate;
@@ -86,6 +87,7 @@ pub enum Command {
     Promote(promote::Args),
     Settle(settle::Args),
     Hot(hot::Args),
+    Locks(locks::Args),
     Top(top::Args),
     Usage(usage::Args),
     Queries(queries::Args),
@@ -138,6 +140,7 @@ impl Command {
             Self::Promote(args) => promote::run(args),
             Self::Settle(args) => settle::run(args),
             Self::Hot(args) => hot::run(args),
+            Self::Locks(args) => locks::run(args),
             Self::Top(args) => top::run(args),
             Self::Usage(args) => usage::run(args),
             Self::Queries(args) => queries::run(args),

@@ -1,4 +1,4 @@
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use pagefold_client::{IdChoice, Setting};
 
 use crate::each::Each;
@@ -18,14 +18,16 @@ use crate::pattern::Pattern;
 ///
 /// `secure_delete on` clears the bytes of whatever is deleted from then on, so that `pagefold gc --purge` can erase it.
 ///
+/// `idle-lock 30s` ends any transaction that holds the exclusive lock and does nothing for so long. It gets a busy error.
+///
 /// `pagefold info` shows the settings, and a fork starts with those of its parent.
 #[derive(clap::Args)]
 pub struct Args {
     /// The databases: a name, or a pattern such as 'tenants/*'
     pattern: Pattern,
-    /// `validation`, `ids` or `secure_delete`
+    /// `validation`, `ids`, `secure_delete` or `idle-lock`
     setting: String,
-    /// `columns`, `rows` or `pages` for validation, `exact`, `ordered`, `declared` or `loose` for ids, `on` or `off` for secure_delete
+    /// `columns`, `rows` or `pages` for validation, `exact`, `ordered`, `declared` or `loose` for ids, `on` or `off` for secure_delete, a time or `off` for idle-lock
     value: String,
     /// With `ids loose`: the tables that keep exact ids, such as those that are numbered for people
     #[arg(long, value_name = "TABLE,TABLE", value_delimiter = ',')]
@@ -35,6 +37,13 @@ pub struct Args {
 }
 
 pub fn run(Args { pattern, setting, value, exact, each }: Args) -> anyhow::Result<()> {
+    if matches!(setting.as_str(), "idle-lock" | "idle_lock") && exact.is_empty() {
+        let limit = (value != "off").then(|| humantime::parse_duration(&value)).transpose();
+        let (limit, admin) = (limit.context("idle-lock takes a time, such as 30s, or off")?, admin()?);
+        return each.run_on(&admin, &pattern, |name| {
+            Ok(admin.set_idle_lock(name, limit).map(|()| format!("has idle-lock {value}"))?)
+        });
+    }
     let (setting, admin) = (Setting::parse(&setting, &value)?, admin()?);
     if let Setting::Ids(ids) = setting {
         let choice = IdChoice::new(ids, &exact)?;

@@ -276,6 +276,7 @@ impl Connection {
         offset: u64,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<usize, Error> {
+        self.session.remote.hold.iter().for_each(|hold| hold.note_activity());
         let is_peek = self.transaction().is_none();
         if is_peek {
             self.follow_fork()?;

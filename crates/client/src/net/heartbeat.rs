@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::transaction::HeldLock;
-use pagefold_protocol::{Handle, Request, transaction};
+use pagefold_protocol::{Handle, ProtocolVersion, Request, transaction};
 
 use super::background;
 use super::confidence::Confidence;
 use super::course::Course;
+use super::hold::Hold;
 use super::link::Link;
 use super::offer::{Offer, Taker};
 use super::route::Inquiry;
@@ -85,6 +86,7 @@ pub struct KeptLock {
     pub claim: HeldLock,
     /// If it is a predicate lock, the request that a new owner has to be sent again.
     pub description: Option<Arc<transaction::Request>>,
+    pub hold: Arc<Hold>,
 }
 
 type Message = (Arc<Link>, DatabaseId, Handle, Beat);
@@ -126,7 +128,7 @@ impl Heartbeat {
 
     /// The same for one that has no reservation, but trees.
     pub fn claim_protection(&self, handle: Handle, network: Weak<Network>) {
-        let claim = KeptLock { network, claim: HeldLock::Nothing, description: None };
+        let claim = KeptLock { network, claim: HeldLock::Nothing, description: None, hold: Arc::default() };
         lock(&self.0).connections.entry(handle).and_modify(|it| it.protection = Some(claim));
     }
 
@@ -272,11 +274,25 @@ impl Heartbeat {
             HeldLock::Predicate { .. } => {
                 HeldLock::Predicate { unconfirmed: unconfirmed.unwrap_or_default() }
             }
+            HeldLock::Exclusive(name) if link.version >= ProtocolVersion::V7 => {
+                let idle = kept_lock.hold.idle_if_endable(asked);
+                idle.map_or(kept_lock.claim, |idle| HeldLock::Endable(name, idle))
+            }
             claim => claim,
         };
         match remote.ask_once(&transaction::Request::Reclaim(claim), &mut deadline) {
             Outcome::Answered(transaction::Answer::Reserved(is_held)) => {
                 self.with_confidence(handle, &kept_lock, |it| it.note_answer(is_held, asked));
+            }
+            Outcome::Answered(transaction::Answer::Lost(_)) => {
+                // The mutex is kept, or the message could end the holder's next transaction.
+                let mut state = lock(&self.0);
+                let kept = state.connections.get(&handle).and_then(|it| it.kept_lock.as_ref());
+                if kept.is_some_and(|it| Arc::ptr_eq(&it.hold, &kept_lock.hold)) && kept_lock.hold.end() {
+                    state.connections.remove(&handle);
+                    let end = transaction::Request::End { blamed: None };
+                    link.tell_all([Request::Transaction(remote.database(), handle, end)].into_iter());
+                }
             }
             Outcome::Answered(transaction::Answer::NotSaved(_)) => {
                 if let Some(description) = kept_lock.description.as_ref().filter(|_| may_go_on())
@@ -371,7 +387,8 @@ mod tests {
         });
         network.heartbeat.start(Handle(1), &Course::along(held), Beat::Renewal).unwrap();
         let claim = HeldLock::Predicate { unconfirmed: Duration::ZERO };
-        let kept_lock = KeptLock { network: Arc::downgrade(&network), claim, description: None };
+        let kept_lock =
+            KeptLock { network: Arc::downgrade(&network), claim, description: None, hold: Arc::default() };
         network.heartbeat.watch(Handle(1), kept_lock);
         let asker = network.clone();
         thread::spawn(move || drop(other.link(&asker, &mut asker.deadline())));

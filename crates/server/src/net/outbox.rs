@@ -124,6 +124,10 @@ impl Outbox {
 }
 
 impl Peer for Outbox {
+    fn address(&self) -> Option<std::net::SocketAddr> {
+        self.socket().peer_addr().ok()
+    }
+
     fn send(&self, frame: &[u8]) {
         let mut guard = self.state.lock();
         if guard.take_if(|state| self.write(state, frame).is_none()).is_some() {

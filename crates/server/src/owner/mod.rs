@@ -10,6 +10,7 @@ mod delivery;
 mod dispatch;
 mod exact_tables;
 mod inheritance;
+mod locks;
 mod older_changes;
 mod prepare;
 mod reclaiming;

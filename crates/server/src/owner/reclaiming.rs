@@ -49,6 +49,10 @@ impl Owner {
         claim: HeldLock,
         holder: Holder,
     ) -> Result<Answer, Refusal> {
+        let (claim, idle) = match claim {
+            HeldLock::Endable(name, idle) => (HeldLock::Exclusive(name), Some(idle)),
+            claim => (claim, None),
+        };
         let (outcome, has_returned) = self.ask(Reclaim { caller, claim, holder })?;
         if has_returned {
             tracing::info!(database = %self.ownership.listing.name, "a writer has reclaimed its lock");
@@ -56,6 +60,9 @@ impl Owner {
         let answer = match outcome {
             Reclaimed::Invited => return Ok(Answer::NotSaved(self.history.epoch())),
             Reclaimed::Provisional => Err(in_grace()),
+            Reclaimed::Held if idle.is_some_and(|idle| self.is_hold_to_end(caller, idle)) => {
+                Ok(Answer::Lost(AbortReason::LockLost))
+            }
             Reclaimed::Held => Ok(Answer::Reserved(true)),
             Reclaimed::NotHeld => Ok(Answer::Reserved(false)),
         };

@@ -60,6 +60,8 @@ impl Profile {
                 ADMINISTER
             }
             TrustDates(..) | SetExactTables(_) => ADMINISTER,
+            Locks(pagefold_protocol::locks::Request::Outline) => BROWSE,
+            Locks(_) => ADMINISTER,
             ExactTables => BROWSE,
             // A loan has the whole history, and so needs a token for all databases too.
             Lend | RenewLoan { .. } => ADMINISTER,

@@ -196,9 +196,10 @@ impl Step {
             Request::ConfirmReservation => {
                 (Self::Turn(Turn::Confirm), Profile { owed: Owed::ToAnyHolder, ..ABOUT_A_TURN })
             }
-            Request::Reclaim(claim) => {
-                (Self::Turn(Turn::Reclaim(claim)), Profile { may_reclaim: true, ..ABOUT_A_TURN })
-            }
+            Request::Reclaim(claim) => (
+                Self::Turn(Turn::Reclaim(claim)),
+                Profile { may_reclaim: true, reserves: true, ..ABOUT_A_TURN },
+            ),
             Request::ReclaimLock(_) => Self::of(Request::Reclaim(HeldLock::Nothing), served),
 
             Request::SetAside(wanted) => {

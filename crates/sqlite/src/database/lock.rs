@@ -169,12 +169,11 @@ impl Database {
 
     /// A transaction that counts on the lock is told if it loses that. One that yields it, and a lone statement, go on.
     fn insist_if_locked(&mut self) {
-        if self.named.must_not_lose()
-            && self.named != Named::Yielding
-            && self.connection.has_reservation()
-            && self.is_in_transaction()
-        {
-            self.connection.insist_on_lock();
+        if self.named.must_not_lose() && self.connection.has_reservation() && self.is_in_transaction() {
+            match self.named {
+                Named::Yielding => self.connection.allow_ending(),
+                _ => self.connection.insist_on_lock(),
+            }
         }
     }
 
@@ -231,7 +230,7 @@ impl Database {
             return Ok(());
         }
         self.connection.end();
-        self.accounts().forget_run();
+        self.accounts().forget_run(false);
         read?;
         self.apply_writer_rule();
         self.connection.want_newest();
@@ -248,7 +247,8 @@ impl Database {
                 return Ok(());
             }
             self.connection.end();
-            self.accounts().forget_run();
+            let answers_early = self.host.as_ref().is_some_and(purpose::needs_exclusive);
+            self.accounts().forget_run(answers_early);
             is_predicate_locked?;
         }
         self.connection.begin(purpose, &mut self.waiter)?;

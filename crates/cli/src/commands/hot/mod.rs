@@ -45,6 +45,7 @@ pub fn run(Args { name, statements, format }: Args) -> anyhow::Result<()> {
         (true, false) => show_validation(&validation, usize::MAX),
         (false, true) => format.rows(Trees::of(&admin, &name, &validation)?.with_advice()),
         (false, false) => {
+            show_lock(&admin, &name)?;
             Trees::of(&admin, &name, &validation)?.show(&format)?;
             if validation.row_commits == 0 && validation.statements.is_empty() {
                 return Ok(());
@@ -53,6 +54,17 @@ pub fn run(Args { name, statements, format }: Args) -> anyhow::Result<()> {
             show_validation(&validation, FIRST_FALLBACKS)
         }
     }
+}
+
+/// Waits for the lock are on no table's account. A server of the last release does not report them.
+fn show_lock(admin: &Admin, name: &Name) -> anyhow::Result<()> {
+    let locks = admin.outline_of_locks(name.as_str()).unwrap_or_default();
+    let Some(hold) = locks.holds.first() else { return Ok(()) };
+    print(format!(
+        "A transaction has held a lock for {:.1} s. Writers waiting: {}. `pagefold locks {name}` names it, and can end it.\n",
+        hold.age.as_secs_f64(),
+        locks.waiters
+    ))
 }
 
 fn show_validation(report: &ValidationReport, most: usize) -> anyhow::Result<()> {

@@ -24,7 +24,7 @@ use super::link::Link;
 use super::names::WhileStuck;
 use super::route::Route;
 use super::slow::SlowRequest;
-use super::{Deadline, Lineage, Network, SLICE};
+use super::{Deadline, Hold, Lineage, Network, SLICE};
 use crate::Error;
 
 /// What a line has carried.
@@ -65,6 +65,8 @@ pub struct Remote {
     reservation: Reservation,
     /// What to claim that by, and the link over which the owner last heard of it from this thread.
     claim: Option<(HeldLock, Weak<Link>)>,
+    /// What it shares with the heartbeat while it has that.
+    pub hold: Option<Arc<Hold>>,
     /// Whether its last request met an outage, so that the next has to wait its turn.
     has_met_outage: bool,
     /// The place at the gate of a transaction that is beginning, and why it still waits there.
@@ -98,6 +100,7 @@ impl Remote {
             located_amid: None,
             reservation: Reservation::None,
             claim: None,
+            hold: None,
             has_met_outage: false,
             place: None,
             slow_read: None,

@@ -31,6 +31,8 @@ pub enum Reservation {
 const OWED_PAUSE: Duration = Duration::from_millis(100);
 /// If so many answers in a row are slow, then it is the owner that is, and this process is being heard from.
 const MOST_CONFIRMATIONS: usize = 3;
+const ENDED: &str =
+    "the transaction's hold on the lock was ended, by `pagefold locks --end` or by the setting idle-lock";
 
 impl Remote {
     /// [`Remote::renew_until`], for use while the connection is in the middle of a request.
@@ -44,7 +46,7 @@ impl Remote {
         self.network.heartbeat.start(self.handle, &self.course, Beat::Renewal).map_err(|error| {
             Error::Unavailable(format!("the thread that would keep a lock could not be started: {error}"))
         })?;
-        (self.reservation, self.claim) = (Reservation::KeptAlive, None);
+        (self.reservation, self.claim, self.hold) = (Reservation::KeptAlive, None, None);
         Ok(())
     }
 
@@ -52,7 +54,8 @@ impl Remote {
     /// predicate lock comes with the request that has got it.
     pub fn keep_reclaiming(&mut self, claim: HeldLock, description: Option<transaction::Request>) {
         let (network, description) = (Arc::downgrade(&self.network), description.map(Arc::new));
-        self.network.heartbeat.watch(self.handle, KeptLock { network, claim, description });
+        let hold = self.hold.insert(Arc::default()).clone();
+        self.network.heartbeat.watch(self.handle, KeptLock { network, claim, description, hold });
         // The link that brought the grant may have been replaced since, so the next request reclaims in any case.
         self.claim = Some((claim, Weak::new()));
     }
@@ -91,7 +94,21 @@ impl Remote {
 
     /// Whether another connection has taken up this one's offer.
     pub fn has_given_way(&self) -> bool {
-        self.claim.is_some() && !self.network.heartbeat.keeps_lock(self.handle)
+        self.claim.is_some() && !self.network.heartbeat.keeps_lock(self.handle) && self.check_hold().is_ok()
+    }
+
+    /// Fails if its hold on the lock has been ended.
+    pub fn check_hold(&self) -> Result<(), Error> {
+        match self.hold.as_ref().is_some_and(|hold| hold.is_ended()) {
+            true => Err(Error::Busy(ENDED.into())),
+            false => Ok(()),
+        }
+    }
+
+    /// The same, and it can't be ended from now until its next statement.
+    pub fn secure_hold(&self) -> Result<(), Error> {
+        self.hold.iter().for_each(|hold| hold.spare());
+        self.check_hold()
     }
 
     /// Sets the time at which the lock that is being kept is left to lapse.
@@ -170,7 +187,7 @@ impl Remote {
     }
 
     pub fn stop_keeping_alive(&mut self) {
-        self.claim = None;
+        (self.claim, self.hold) = (None, None);
         if std::mem::replace(&mut self.reservation, Reservation::None) != Reservation::None {
             self.network.heartbeat.stop(self.handle);
         }
@@ -178,6 +195,7 @@ impl Remote {
 
     /// Tells that the application has had rows under the reservation, and would not hear if their commit failed.
     pub fn owe_commit(&mut self) {
+        self.hold.iter().for_each(|hold| hold.spare());
         if self.reservation == Reservation::KeptAlive {
             self.reservation = Reservation::Owed;
         }

@@ -256,7 +256,7 @@ impl Decider<'_> {
 
     /// Notes who has been granted a reservation. Fails if its token would not last for that.
     fn admit_holder(&mut self, holder: &Waiter) -> Result<(), Refusal> {
-        self.state.holders.note(holder.caller, Holder::asking(&holder.reply));
+        self.state.holders.note(holder.caller, Holder::asking(&holder.reply), self.now);
         holder
             .reply
             .grant

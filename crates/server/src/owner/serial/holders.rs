@@ -1,50 +1,151 @@
 //! What an owner knows of those who have reservations, beyond what the sequencer does.
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
+use pagefold_access::Grant;
 use pagefold_protocol::identity::ProcessId;
+use pagefold_protocol::locks::{Hold, Locks};
 use pagefold_sequencer::{Sequencer, WriterId};
 
+use super::{Question, Visit};
 use crate::caller::Caller;
-use crate::reply::Reply;
+use crate::reply::{Peer, Reply};
 use crate::throttle::Throttle;
 
-#[derive(Default)]
-pub struct Holders(HashMap<WriterId, Holder>);
+/// A hold's number has the owner's epoch above these bits.
+pub const COUNT_BITS: u32 = 40;
 
-#[derive(Clone)]
+#[derive(Default)]
+pub struct Holders {
+    held: HashMap<WriterId, Held>,
+    count: u64,
+}
+
+#[derive(Clone, Default)]
 pub struct Holder {
     pub process: Option<ProcessId>,
     /// Its tenant's. While that is held back, a renewal may lie unread behind large requests, and so silence says nothing.
     throttle: Option<Arc<Throttle>>,
+    grant: Option<Arc<Grant>>,
+    peer: Option<Weak<dyn Peer>>,
+}
+
+struct Held {
+    holder: Holder,
+    count: u64,
+    since: Instant,
+    idle: Option<Duration>,
+    /// An operator waits for its end until then.
+    marked_until: Option<Instant>,
 }
 
 impl Holder {
     pub fn asking(reply: &Reply) -> Self {
-        Self { process: reply.process, throttle: reply.throttle.clone() }
+        let (throttle, grant) = (reply.throttle.clone(), reply.grant.clone());
+        Self { process: reply.process, throttle, grant, peer: Some(reply.weak_peer()) }
     }
 }
 
 impl Holders {
-    /// A caller has a reservation.
-    pub fn note(&mut self, caller: Caller, holder: Holder) {
-        self.0.insert(caller.into(), holder);
+    /// A caller has been granted a reservation.
+    pub fn note(&mut self, caller: Caller, holder: Holder, now: Instant) {
+        self.count = (self.count + 1) % (1 << COUNT_BITS);
+        self.held.insert(
+            caller.into(),
+            Held { holder, count: self.count, since: now, idle: None, marked_until: None },
+        );
+    }
+
+    /// It has shown itself, with a reservation that it may have from another owner.
+    pub fn note_return(&mut self, caller: Caller, holder: Holder, now: Instant) {
+        match self.held.get_mut(&caller.into()) {
+            Some(held) => (held.holder, held.idle) = (holder, None),
+            None => self.note(caller, holder, now),
+        }
+    }
+
+    /// It has come back over another link.
+    pub fn transfer(&mut self, old: WriterId, new: Caller) {
+        let held = self.held.remove(&old);
+        self.held.extend(held.map(|held| (new.into(), held)));
     }
 
     pub fn process_of(&self, holder: WriterId) -> Option<ProcessId> {
-        self.0.get(&holder)?.process
+        self.held.get(&holder)?.holder.process
     }
 
     /// Renews the reservations of those who may not be heard, and forgets those who have none.
     pub fn excuse<T, C>(&mut self, sequencer: &mut Sequencer<T, C>, now: Instant) {
-        self.0.retain(|holder, _| sequencer.has_reservation(*holder));
-        for (id, holder) in &self.0 {
+        self.held.retain(|holder, _| sequencer.has_reservation(*holder));
+        for (id, Held { holder, .. }) in &self.held {
             if holder.throttle.as_ref().is_some_and(|it| it.delay().is_some()) {
                 sequencer.renew(*id, now);
             }
         }
+    }
+}
+
+impl Visit<'_> {
+    fn hold_of(&self, id: WriterId) -> Option<Hold> {
+        let reservations = &self.state.sequencer.validator().reservations;
+        let Held { holder, count, since, idle, .. } =
+            self.state.holders.held.get(&id).filter(|_| reservations.is_held_by(id))?;
+        Some(Hold {
+            number: self.owner.history.epoch().0 << COUNT_BITS | count,
+            is_exclusive: !reservations.has_predicate_lock(id),
+            subject: holder.grant.as_ref().and_then(|grant| grant.subject.clone()),
+            address: holder.peer.as_ref().and_then(|peer| Some(peer.upgrade()?.address()?.to_string())),
+            age: self.now.saturating_duration_since(*since),
+            idle: *idle,
+        })
+    }
+}
+
+/// Who has a reservation, and how many writers wait beside them?
+pub struct Holds;
+
+impl Question for Holds {
+    type Answer = Locks;
+
+    fn answer(self, visit: &mut Visit) -> Locks {
+        let sequencer = &visit.state.sequencer;
+        let holds =
+            Vec::from_iter(sequencer.validator().reservations.holders().filter_map(|id| visit.hold_of(id)));
+        let waiters = if holds.is_empty() { 0 } else { sequencer.gauges().waiting as u64 };
+        Locks { holds, waiters, idle_limit: None }
+    }
+}
+
+/// Has a hold's process told to end it, if it asks in time. Is that hold still there?
+pub struct MarkForEnding {
+    pub number: u64,
+    pub until: Instant,
+}
+
+impl Question for MarkForEnding {
+    type Answer = Result<bool, pagefold_protocol::Refusal>;
+
+    fn answer(self, visit: &mut Visit) -> Self::Answer {
+        let (state, count) = (visit.state.serving()?, self.number % (1 << COUNT_BITS));
+        let mut holds = state.holders.held.iter_mut();
+        let found = holds.find(|(id, held)| held.count == count && state.sequencer.has_reservation(**id));
+        Ok(found.map(|(_, held)| held.marked_until = Some(self.until)).is_some())
+    }
+}
+
+/// A holder has been idle for so long. What is its hold, and does an operator wait for its end?
+pub struct NoteIdle(pub Caller, pub Duration);
+
+impl Question for NoteIdle {
+    type Answer = Option<(Hold, bool)>;
+
+    fn answer(self, visit: &mut Visit) -> Self::Answer {
+        let held = visit.state.holders.held.get_mut(&self.0.into())?;
+        held.idle = Some(self.1);
+        let is_marked = held.marked_until.is_some_and(|until| visit.now < until);
+        Some((visit.hold_of(self.0.into())?, is_marked))
     }
 }
 
@@ -53,9 +154,11 @@ mod tests {
     use std::time::Duration;
 
     use pagefold_format::{Page, PageNo, PageSet, Shape, Version};
+    use pagefold_protocol::Handle;
     use pagefold_sequencer::{Past, RESERVATION_TIMEOUT, Request, Validator};
 
     use super::*;
+    use crate::caller::PeerId;
     use crate::owner::turns::now;
 
     struct Empty;
@@ -79,8 +182,8 @@ mod tests {
             sequencer.submit(holder, Request::Lock(None), (), &Empty, now());
             sequencer.poll(&Empty, now()).unwrap();
             throttle.charge(Duration::from_secs(if is_held_back { 1000 } else { 0 }));
-            let mut throttles =
-                Holders([(holder, Holder { process: None, throttle: Some(throttle) })].into());
+            let (mut throttles, caller) = (Holders::default(), Caller { peer: PeerId(0), handle: Handle(0) });
+            throttles.note(caller, Holder { throttle: Some(throttle), ..Holder::default() }, now());
             for _ in 0..=RESERVATION_TIMEOUT.as_secs() {
                 tokio::time::sleep(Duration::from_secs(1)).await;
                 throttles.excuse(&mut sequencer, now());

@@ -196,7 +196,7 @@ impl LockRecovery {
         let is_named = |old: WriterId| match claim {
             HeldLock::Nothing => false,
             HeldLock::Predicate { .. } => reservations.has_predicate_lock(old),
-            HeldLock::Exclusive(name) => {
+            HeldLock::Exclusive(name) | HeldLock::Endable(name, _) => {
                 self.is_last_name(name)
                     && self.last_grant.and_then(|grant| grant.holder).map(WriterId::from) == Some(old)
             }
@@ -368,7 +368,7 @@ impl Question for Reclaim {
         if is_held {
             // Its holder takes this answer to be good for `SURELY_HELD`.
             sequencer.renew(caller.into(), now);
-            holders.note(caller, holder);
+            holders.note_return(caller, holder, now);
         }
         if claim == HeldLock::Nothing {
             sequencer.claim_protection(caller.into(), now);
@@ -423,7 +423,7 @@ impl Question for RestorePredicateLock<'_> {
         let lock =
             id_lock(self.caller.into(), &self.wanted.rows.max_rowids).inspect(|it| lapses.note_restored(*it));
         restored.insert(self.caller.into(), (self.claim.confirmed, lock));
-        holders.note(self.caller, self.holder);
+        holders.note(self.caller, self.holder, visit.now);
         Ok(Ok(()))
     }
 }
@@ -437,6 +437,7 @@ impl Visit<'_> {
         let is_own = |old| holders.process_of(old) == holder.process;
         if let Some(old) = lock_recovery.earlier_self(caller, claim, sequencer, is_own) {
             sequencer.transfer_reservation(old, caller.into(), &past, self.now);
+            holders.transfer(old, caller);
             if let Some(Grace { restored, .. }) = &mut lock_recovery.grace
                 && let Some(confirmed) = restored.remove(&old)
             {

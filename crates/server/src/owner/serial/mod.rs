@@ -6,7 +6,7 @@
 
 mod decisions;
 mod entry;
-mod holders;
+pub mod holders;
 mod input;
 mod judging;
 mod kept;

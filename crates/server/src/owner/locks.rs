@@ -1,0 +1,93 @@
+//! Showing an operator who holds the lock, and having a hold ended.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagefold_protocol::Refusal;
+use pagefold_protocol::locks::{Hold, Locks, Request};
+use pagefold_sequencer::RESERVATION_TIMEOUT;
+
+use super::Owner;
+use super::serial::holders::{COUNT_BITS, Holds, MarkForEnding, NoteIdle};
+use super::turns::now;
+use crate::caller::Caller;
+
+/// The setting's value is in milliseconds, or is no number if it is off.
+const IDLE_LOCK: &str = "idle_lock";
+/// A holder shows itself ten times a second, so a shorter limit would end some that are at work.
+const SHORTEST_IDLE_LIMIT: Duration = Duration::from_secs(1);
+/// By then a holder has heard, or has lost the lock for its silence.
+const ENDING_TAKES: Duration = RESERVATION_TIMEOUT.saturating_add(Duration::from_secs(2));
+const POLL: Duration = Duration::from_millis(20);
+const NOT_ENDED: &str = "this hold can't be ended safely: its statement may have given rows that are not saved \
+    yet, or it is committing, or its libpagefold is of release 0.1.0. End its process to free the lock";
+
+impl Owner {
+    pub async fn answer_about_locks(self: &Arc<Self>, request: Request) -> Result<Locks, Refusal> {
+        match request {
+            Request::Outline => {
+                let Locks { holds, waiters, idle_limit } = self.locks();
+                let holds = holds.into_iter().map(|hold| Hold { subject: None, address: None, ..hold });
+                return Ok(Locks { holds: holds.collect(), waiters, idle_limit });
+            }
+            Request::Show => {}
+            Request::End(number) => self.end_hold(number).await?,
+            Request::SetIdleLimit(Some(limit)) if limit < SHORTEST_IDLE_LIMIT => {
+                return Err(Refusal::Invalid("idle-lock must be 1s or more, or off".into()));
+            }
+            Request::SetIdleLimit(limit) => {
+                let value = limit.map_or_else(|| "off".into(), |limit| limit.as_millis().to_string());
+                self.store_setting((IDLE_LOCK, &value)).await?;
+            }
+        }
+        Ok(self.locks())
+    }
+
+    pub fn locks(&self) -> Locks {
+        Locks { idle_limit: self.idle_limit(), ..self.ask(Holds) }
+    }
+
+    /// Who has a hold, in words for the cluster's log.
+    pub fn describe_hold(&self, number: u64) -> String {
+        match self.ask(Holds).holds.into_iter().find(|hold| hold.number == number) {
+            Some(hold) => describe(&hold),
+            None => "a hold that was over".into(),
+        }
+    }
+
+    /// Notes how long the holder of the exclusive lock has been idle, and says whether it is to give that up.
+    pub(super) fn is_hold_to_end(&self, caller: Caller, idle: Duration) -> bool {
+        let is_too_idle = self.idle_limit().is_some_and(|limit| idle >= limit);
+        let Some((hold, is_marked)) = self.ask(NoteIdle(caller, idle)) else { return false };
+        if is_too_idle && !is_marked {
+            let database = &self.ownership.listing.name;
+            tracing::warn!(%database, "ending {}, which has been idle for longer than idle-lock", describe(&hold));
+        }
+        is_too_idle || is_marked
+    }
+
+    fn idle_limit(&self) -> Option<Duration> {
+        self.history.settings().get(IDLE_LOCK)?.parse().ok().map(Duration::from_millis)
+    }
+
+    async fn end_hold(&self, number: u64) -> Result<(), Refusal> {
+        // A holder that has come from another owner has another number.
+        if number >> COUNT_BITS != self.history.epoch().0 {
+            return Err(Refusal::Invalid("the database has changed owners; try again".into()));
+        }
+        let until = now() + ENDING_TAKES;
+        while self.ask(MarkForEnding { number, until })? {
+            if now() >= until {
+                return Err(Refusal::Invalid(NOT_ENDED.into()));
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
+    }
+}
+
+fn describe(Hold { subject, address, age, .. }: &Hold) -> String {
+    let (subject, address) =
+        (subject.as_deref().unwrap_or("a client"), address.as_deref().unwrap_or("a relay"));
+    format!("the hold of {subject} at {address}, {} s old", age.as_secs())
+}
