@@ -41,6 +41,8 @@ pub struct Way {
 pub struct Via {
     pub relay: Arc<Relay>,
     pub proof: Proof,
+    /// Whether the request that goes this way asks for a turn or a lock, which has to be given back if the relay is left.
+    pub asks_for_turn: bool,
 }
 
 /// One database's.
@@ -95,7 +97,7 @@ impl Relays {
     /// The way through a relay, if that can carry on a transaction.
     pub fn way_through(&self, relay: &Arc<Relay>) -> Option<Way> {
         let link = relay.link().filter(|_| relay.condition() != Condition::Down)?;
-        let via = Via { relay: relay.clone(), proof: self.lineage.proof(&link)? };
+        let via = Via { relay: relay.clone(), proof: self.lineage.proof(&link)?, asks_for_turn: false };
         Some(Way { link, via: Some(via) })
     }
 

@@ -30,6 +30,21 @@ pub(super) fn is_read(request: &transaction::Request) -> bool {
 }
 
 impl Remote {
+    /// Whether a request waits for something that others want, while the connection has no reservation to lose. A line of the
+    /// heartbeat's never does, though it sends a holder's requests.
+    pub(super) fn asks_for_turn(&self, request: &transaction::Request) -> bool {
+        use transaction::Request::*;
+        match request {
+            Begin { writer_hints: Some(_), .. } | BeginWriting { .. } | Acquire(_) | AdvisoryLock(..) => {
+                matches!(self.reservation, Reservation::None | Reservation::OnlyHeartbeat)
+            }
+            Lock { .. } | LockFor { .. } | PredicateLock(_) => {
+                self.reservation == Reservation::KeptAlive && self.claim.is_none()
+            }
+            _ => false,
+        }
+    }
+
     /// As [`Remote::wait_any`], for a call to a relay.
     pub(super) fn wait_for_relay(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome<Answer>> {
         let progress = if call.read.is_some() { self.wait_for_read(call, slice) } else { call.wait(slice) };
@@ -42,11 +57,11 @@ impl Remote {
             Progress::Suspect(_) if call.link.is_broken() || call.has_response() => return None,
             Progress::Suspect(reason) => {
                 // If it goes on, it must not keep a turn for a writer that has left.
-                if call.read.is_none()
-                    && matches!(self.reservation, Reservation::None | Reservation::OnlyHeartbeat)
-                {
-                    let end = transaction::Request::End { blamed: None };
-                    call.link.tell_all([Request::Transaction(self.route.id, self.handle, end)].into_iter());
+                if call.via.as_ref().is_some_and(|it| it.asks_for_turn) {
+                    let steps = [transaction::Request::GiveUp, transaction::Request::End { blamed: None }];
+                    call.link.tell_all(
+                        steps.into_iter().map(|it| Request::Transaction(self.route.id, self.handle, it)),
+                    );
                 }
                 reason
             }
@@ -201,3 +216,6 @@ impl Remote {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

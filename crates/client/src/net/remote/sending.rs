@@ -90,6 +90,9 @@ impl Remote {
         let read = read.filter(|_| way.via.is_some()).map(|it| Box::new(it.clone()));
         let mut call = self.send_over(way, request)?;
         call.read = read;
+        if let (Some(via), Request::Transaction(.., step)) = (&mut call.via, request) {
+            via.asks_for_turn = self.asks_for_turn(step);
+        }
         Poll::Ready(Ok(call))
     }
 

@@ -1,0 +1,196 @@
+//! A line to a database whose relays are scripted.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use pagefold_format::{DatabaseId, Epoch, PageNo, Version};
+use pagefold_protocol::admin::Destination;
+use pagefold_protocol::frame;
+use pagefold_protocol::identity::{Comparison, OwnerId, ServerId};
+use pagefold_protocol::placement::{ListedRelay, RelayList};
+use pagefold_protocol::transaction::{HeldLock, Snapshot};
+
+use super::*;
+use crate::net::meeting::welcome;
+use crate::net::route::Route;
+use crate::net::{Credentials, Network};
+use crate::{Settings, lock};
+
+const OWNER: OwnerId = OwnerId { server: ServerId { position: 0, run: 0 }, epoch: Epoch(1) };
+const FETCH: transaction::Request = transaction::Request::Fetch { snapshot: Version(1), page: PageNo::FIRST };
+const LOCK: transaction::Request =
+    transaction::Request::Lock { seen: None, position: None, is_reclaimable: true };
+
+struct Script {
+    /// What a step gets. With `None` the server says nothing at all.
+    response: Option<Response>,
+    steps: Vec<transaction::Request>,
+}
+
+struct Server {
+    address: String,
+    script: Arc<Mutex<Script>>,
+}
+
+impl Server {
+    fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let response = Some(Ok(transaction::Answer::Page(None).into()));
+        let script = Arc::new(Mutex::new(Script { response, steps: Vec::new() }));
+        let own = script.clone();
+        thread::spawn(move || {
+            for socket in listener.incoming() {
+                let script = own.clone();
+                thread::spawn(move || play(&script, socket.unwrap()));
+            }
+        });
+        Self { address, script }
+    }
+
+    fn respond(&self, response: Option<Response>) {
+        lock(&self.script).response = response;
+    }
+
+    fn has_had(&self, is: fn(&transaction::Request) -> bool) -> bool {
+        lock(&self.script).steps.iter().any(is)
+    }
+}
+
+fn play(script: &Mutex<Script>, mut socket: TcpStream) {
+    let mut decoder = frame::Decoder::default();
+    socket.write_all(&welcome()).unwrap();
+    while let Ok(count @ 1..) = socket.read(decoder.space()) {
+        decoder.filled(count);
+        while let Some(frame) = decoder.frame::<Request>().unwrap() {
+            let script = &mut *lock(script);
+            let response = match frame.message {
+                Request::Transaction(.., step) => (script.steps.push(step), None).1,
+                Request::CompareVia(..) => Some(Ok(Answer::ComparedBy(Comparison::Continues, OWNER))),
+                _ => Some(Ok(Answer::Done)),
+            };
+            if let Some(usual) = script.response.clone().filter(|_| frame.id != frame::ONE_WAY) {
+                _ = socket.write_all(&frame::encode(frame.id, &response.unwrap_or(usual)).unwrap());
+            }
+        }
+    }
+}
+
+/// A line through the first of two relays, that relay, the other, and the owner.
+fn line() -> (Remote, [Server; 3]) {
+    let mut servers = [(); 3].map(|()| Server::start());
+    let owner = servers[2].address.clone();
+    let credentials = Credentials::new(&Settings::new(&owner)).unwrap();
+    let network = Network::new(vec![owner.clone()], credentials, Duration::from_secs(120));
+    let route = Arc::new(Route::new(
+        &network,
+        "shop".parse().unwrap(),
+        DatabaseId(1),
+        true,
+        Destination::Owner(owner),
+    ));
+    let list =
+        |(rack, server): (u32, &Server)| ListedRelay { address: server.address.clone(), fault_domain: rack };
+    route
+        .relays
+        .hear(RelayList { edition: 1, relays: (0..2).zip(&servers).map(list).collect() }, network.process());
+    let remote = Remote::new(network.clone(), route.clone(), network.handle());
+    loop {
+        remote.course.reconsider();
+        if let std::task::Poll::Ready(Ok(Some(way))) =
+            remote.course.poll_relay(&network, &mut network.deadline())
+            && route.relays.ready_besides(Some(&way.link)).is_some()
+        {
+            let own = servers.iter().position(|it| it.address == way.link.address).unwrap();
+            servers.swap(0, own);
+            return (remote, servers);
+        }
+        route.relays.await_news();
+    }
+}
+
+fn once(remote: &mut Remote, request: &transaction::Request) -> Outcome {
+    remote.ask_once(request, &mut remote.network.deadline())
+}
+
+#[test]
+fn a_read_that_one_relay_leaves_unanswered_is_answered_by_the_other() {
+    let (mut remote, [silent, other, _owner]) = line();
+    silent.respond(None);
+    remote.ask(&FETCH).unwrap();
+    assert!(remote.traffic.repeated_reads > 0);
+    while !other.has_had(|_| true) {
+        thread::sleep(SLICE);
+    }
+}
+
+#[test]
+fn a_writer_leaves_a_silent_relay_and_gives_back_what_it_has_asked_for_there() {
+    let (mut remote, [silent, other, _owner]) = line();
+    silent.respond(None);
+    remote.keep_alive().unwrap();
+    assert!(matches!(once(&mut remote, &LOCK), Outcome::Lost(_)));
+    assert!(!other.has_had(|it| matches!(it, transaction::Request::Lock { .. })), "only a read is repeated");
+    remote.ask(&LOCK).unwrap();
+    remote.stop_keeping_alive();
+    while !silent.has_had(|it| matches!(it, transaction::Request::End { .. })) {
+        thread::sleep(SLICE);
+    }
+}
+
+#[test]
+fn the_heartbeat_never_gives_a_lock_back_as_it_leaves_a_relay() {
+    let (mut remote, [silent, ..]) = line();
+    let link = remote.course.current().unwrap();
+    silent.respond(None);
+    assert!(matches!(
+        once(&mut remote, &transaction::Request::Reclaim(HeldLock::PREDICATE)),
+        Outcome::Lost(_)
+    ));
+    link.tell_all(
+        [Request::Transaction(DatabaseId(1), remote.handle, transaction::Request::Renew)].into_iter(),
+    );
+    while !silent.has_had(|it| matches!(it, transaction::Request::Renew)) {
+        thread::sleep(SLICE);
+    }
+    assert!(!silent.has_had(|it| matches!(it, transaction::Request::End { .. })));
+}
+
+#[test]
+fn a_commit_that_a_relay_abandons_may_yet_be_ordered() {
+    let (mut remote, [relay, ..]) = line();
+    relay.respond(Some(Err(Refusal::Abandoned)));
+    assert!(matches!(once(&mut remote, &LOCK), Outcome::Lost(_)) && !remote.was_abandoned);
+}
+
+#[test]
+fn the_owner_has_the_last_word_on_a_page_that_relays_cannot_read() {
+    let (mut remote, [one, other, owner]) = line();
+    [one, other].iter().for_each(|it| it.respond(Some(Err(Refusal::Damaged("a pack is lost".into())))));
+    remote.ask(&FETCH).unwrap();
+    assert!(owner.has_had(|_| true));
+}
+
+#[test]
+fn answers_count_only_from_the_owner_that_has_been_shown_all_that_was_seen() {
+    let (remote, _servers) = line();
+    let (lineage, [one, other]) = (remote.lineage(), &remote.route.relays.links()[..]) else {
+        panic!("not two")
+    };
+    let at = |version| Snapshot { version: Version(version), ..Snapshot::default() };
+    let settle = |shown, by| lineage.settle(other, &[at(shown)], Comparison::Continues, Some(by));
+    let proof = lineage.proof(one);
+    assert!(lineage.accept(one, proof, Some(at(5))));
+
+    lineage.doubt(other);
+    assert!(settle(4, OWNER), "all that came since is that owner's");
+    assert!(lineage.accept(one, proof, Some(at(6))));
+
+    let next = OwnerId { epoch: Epoch(2), ..OWNER };
+    lineage.doubt(other);
+    assert!(!settle(5, next) && settle(6, next));
+    assert!(!lineage.accept(one, proof, Some(at(7))));
+    assert!(lineage.accept(other, lineage.proof(other), Some(at(7))));
+}
