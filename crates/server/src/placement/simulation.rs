@@ -4,14 +4,17 @@
 //! its databases, reports come every three seconds, and a move takes four. One machine in ten has four cores, cores differ in
 //! speed, and one cell in five has no large machine. Each minute other databases become the busiest.
 //!
+//! For relays every machine has one core, and pays for its network as small machines were measured to.
+//!
 //! `cargo test --release -p pagefold-server placement::simulation -- --nocapture`
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
 use pagefold_format::DatabaseId;
 
+use super::relaying::{Change, Field, Sizer};
 use super::tests::{demand, server};
 use super::tidying::writes_for;
 use super::*;
@@ -22,6 +25,9 @@ const RACKS: usize = 6;
 const DATABASES: usize = 4000;
 const RATE: f32 = 80_000.0;
 const SECONDS_A_TRANSACTION: f32 = 250e-6;
+/// The same with the network: on an owner without relays, on one with them, on the relay that it goes through, and on each other.
+const CHARGED: [f32; 4] = [475e-6, 108e-6, 380e-6, 6e-6];
+const WARM_UP_SECONDS: u32 = 3;
 const MOVE_SECONDS: u32 = 4;
 const SPELL: u32 = 60;
 
@@ -33,6 +39,8 @@ struct Machine {
     is_up: bool,
     assessor: Assessor,
     databases: Vec<Database>,
+    /// Each database that it relays, with its transactions a second here, and the cores that those would take.
+    relayed: Vec<(DatabaseId, f32, f32)>,
     /// Its last report.
     seen: Server,
 }
@@ -54,14 +62,34 @@ struct Fleet {
     plans: Vec<Plan>,
     moves: Vec<(u32, Reason)>,
     loans: usize,
+    /// Present if the machines are small, and databases get relays.
+    teams: Option<BTreeMap<DatabaseId, Team>>,
+}
+
+#[derive(Default)]
+struct Team {
+    sizer: Sizer,
+    /// Each one's machine, and from when it serves.
+    relays: Vec<(usize, u32)>,
 }
 
 impl Fleet {
     fn new(count: usize, seed: u64) -> Self {
+        Self::of(count, seed, 4.0)
+    }
+
+    fn small(count: usize, seed: u64) -> Self {
+        let mut fleet = Self { teams: Some(BTreeMap::new()), ..Self::of(count, seed, 1.0) };
+        fleet.plans.iter_mut().for_each(|plan| plan.spares_leaders = true);
+        fleet
+    }
+
+    /// The larger machines have so many cores.
+    fn of(count: usize, seed: u64, most_cores: f32) -> Self {
         let mut rng = Rng::with_seed(seed);
         let machine = |number: usize| {
             let (cell, place) = (number / CELL, number % CELL);
-            let cores = if place < 5 && cell % 5 != 4 { 4.0 } else { 1.0 };
+            let cores = if place < 5 && cell % 5 != 4 { most_cores } else { 1.0 };
             let mut seen = server(&format!("{number}:1"), cores, &[]);
             seen.key = ServerKey::new(cell as u16, &seen.address);
             let report = std::sync::Arc::make_mut(&mut seen.report);
@@ -75,6 +103,7 @@ impl Fleet {
                 is_up: true,
                 assessor: Assessor::default(),
                 databases: Vec::new(),
+                relayed: Vec::new(),
                 seen,
             }
         };
@@ -83,7 +112,8 @@ impl Fleet {
         let scale = RATE / weights.iter().sum::<f32>();
         let rates = weights.repeat(count / 1000).iter().map(|weight| weight * scale).collect();
         let plans = (0..count / CELL).map(|_| Plan::default()).collect();
-        let mut fleet = Self { rng, now: 0, machines, rates, plans, moves: Vec::new(), loans: 0 };
+        let mut fleet =
+            Self { rng, now: 0, machines, rates, plans, moves: Vec::new(), loans: 0, teams: None };
         for id in 0..fleet.rates.len() as u64 {
             let group = fleet.rng.u16(..(count / CELL) as u16);
             let demand = Demand { id: DatabaseId(id), group, ..demand(0.0) };
@@ -103,6 +133,7 @@ impl Fleet {
     /// Lets a second pass. Returns the part of all transactions that went to machines which could not keep up.
     fn step(&mut self) -> f32 {
         self.now += 1;
+        self.share_out_relays();
         let stuck: f32 = (0..self.machines.len()).map(|number| self.work(number)).sum();
         (0..self.plans.len() as u16).for_each(|cell| self.plan(cell));
         for number in 0..self.machines.len() {
@@ -111,6 +142,7 @@ impl Fleet {
                 self.arrive(database.departure.unwrap().1, database.demand);
             }
             self.appoint_standbys(number);
+            self.appoint_relays(number);
         }
         stuck / self.rates.iter().sum::<f32>()
     }
@@ -118,9 +150,17 @@ impl Fleet {
     fn work(&mut self, number: usize) -> f32 {
         let machine = &mut self.machines[number];
         let rate = |it: &Database| self.rates[it.demand.id.0 as usize];
-        let offered: f32 = machine.databases.iter().map(rate).sum();
-        let cost = SECONDS_A_TRANSACTION / machine.speed * (0.9 + 0.2 * self.rng.f32());
-        let (wanted, supply) = (offered * cost, machine.cores - machine.others);
+        let is_relayed = |team: &Team| team.relays.iter().any(|(_, since)| *since <= self.now);
+        let cost = |it: &Database| match &self.teams {
+            Some(teams) => CHARGED[usize::from(teams.get(&it.demand.id).is_some_and(is_relayed))],
+            None => SECONDS_A_TRANSACTION,
+        };
+        let offered: f32 =
+            machine.databases.iter().map(rate).chain(machine.relayed.iter().map(|it| it.1)).sum();
+        let slowness = (0.9 + 0.2 * self.rng.f32()) / machine.speed;
+        let owning = machine.databases.iter().map(|it| rate(it) * cost(it));
+        let wanted = slowness * owning.chain(machine.relayed.iter().map(|it| it.2)).sum::<f32>();
+        let supply = machine.cores - machine.others;
         let (used, busy) = (wanted.min(supply), (wanted / supply).min(1.0));
         let running = used / machine.cores;
         let usage = Usage {
@@ -134,7 +174,8 @@ impl Fleet {
         let headroom = machine.assessor.assess(usage, used, 0.0, false);
         for database in &mut machine.databases {
             let served = rate(database) * used / wanted;
-            database.demand.cores = smooth(&mut database.cores, served * cost);
+            let cores = served * cost(database) * slowness;
+            database.demand.cores = smooth(&mut database.cores, cores);
             database.demand.commits = served / 4.0;
             database.demand.stay += 1;
         }
@@ -143,7 +184,11 @@ impl Fleet {
         if has_news || (self.now as usize + number).is_multiple_of(3) {
             machine.databases.sort_by(|one, other| other.demand.cores.total_cmp(&one.demand.cores));
             report.headroom = Some(headroom);
-            report.load = machine.databases.iter().map(|it| it.demand.cores).sum();
+            let relayed =
+                |&(id, _, cores): &_| Relayed { id, cores: cores * slowness * used / wanted, traffic: 0.0 };
+            report.relayed = machine.relayed.iter().map(relayed).collect();
+            let owning = machine.databases.iter().map(|it| it.demand.cores);
+            report.load = owning.chain(report.relayed.iter().map(|it| it.cores)).sum();
             report.databases = machine.databases.iter().take(32).map(|it| it.demand.clone()).collect();
             machine.seen.count = machine.databases.len() as u64;
         }
@@ -200,6 +245,76 @@ impl Fleet {
         }
     }
 
+    /// Spreads each database's transactions over those of its relays that serve.
+    fn share_out_relays(&mut self) {
+        self.machines.iter_mut().for_each(|it| it.relayed.clear());
+        for (id, team) in self.teams.iter_mut().flatten() {
+            team.relays.retain(|(number, _)| self.machines[*number].is_up);
+            let serving = Vec::from_iter(team.relays.iter().filter(|(_, since)| *since <= self.now));
+            let (all, count) = (self.rates[id.0 as usize], serving.len() as f32);
+            for (number, _) in serving {
+                self.machines[*number].relayed.push((
+                    *id,
+                    all / count,
+                    all / count * CHARGED[2] + all * CHARGED[3],
+                ));
+            }
+        }
+    }
+
+    fn appoint_relays(&mut self, number: usize) {
+        let Some(mut teams) = self.teams.take() else { return };
+        let Machine { databases, seen: owner, .. } = &self.machines[number];
+        for Database { demand, .. } in databases {
+            if !teams.contains_key(&demand.id)
+                && !relaying::is_candidate((demand.requests, demand.cores), 0.0)
+            {
+                continue;
+            }
+            let Team { sizer, relays } = teams.entry(demand.id).or_default();
+            relays.retain(|(relay, _)| *relay != number);
+            let mut pools =
+                BTreeSet::from([demand.group, owner.key.home, self.rng.u16(..self.plans.len() as u16)]);
+            pools.extend(relays.iter().map(|(relay, _)| (relay / CELL) as u16));
+            let servers = Vec::from_iter(pools.into_iter().flat_map(|it| self.pool(it)));
+            let field = Field { demand, owner, servers: &servers, avoided: &[] };
+            let addresses = |relays: &[(usize, u32)]| {
+                Vec::from_iter(relays.iter().map(|(relay, _)| self.machines[*relay].seen.address.clone()))
+            };
+            let remove = |relays: &mut Vec<(usize, u32)>, address: &str| {
+                relays.retain(|(relay, _)| self.machines[*relay].seen.address != address)
+            };
+            let (count, is_warming) = (relays.len(), relays.iter().any(|(_, since)| *since > self.now));
+            let wanted = match sizer.next(
+                Duration::from_secs(self.now.into()),
+                &field,
+                &addresses(relays),
+                is_warming,
+            ) {
+                Some(Change::Resize(wanted)) => wanted,
+                Some(Change::Replace(address)) => (remove(relays, &address), count).1,
+                None => count,
+            };
+            for _ in relays.len()..wanted {
+                let best = field.best_to_add(&addresses(relays)).filter(|it| field.has_room(it));
+                relays.extend(best.map(|it| (number_of(it), self.now + WARM_UP_SECONDS)));
+            }
+            for _ in wanted..count {
+                let all = addresses(relays);
+                remove(relays, field.best_to_remove(&all).unwrap());
+            }
+        }
+        self.teams = Some(teams);
+    }
+
+    fn relays(&self) -> impl Iterator<Item = &Machine> {
+        self.teams
+            .iter()
+            .flatten()
+            .flat_map(|(_, team)| &team.relays)
+            .map(|(number, _)| &self.machines[*number])
+    }
+
     /// Has each database that needs a tenth of a core or more change places with any other.
     fn move_hot_spots(&mut self) {
         let hot =
@@ -242,7 +357,7 @@ impl Fleet {
         let commits = |it: &Machine| it.databases.iter().map(|it| it.demand.commits).sum();
         println!(
             "{} machines, {title}: {:.1}% stuck at first, {:.1}% after 10 s, {:.1}% at the end, some until second {last}; \
-             {} urgent moves, {} others, {} to other cells; {:.0} writes a second",
+             {} urgent moves, {} others, {} to other cells; {:.0} writes a second; {} relays",
             self.machines.len(),
             100.0 * stuck[0],
             100.0 * stuck[9],
@@ -251,6 +366,7 @@ impl Fleet {
             others.len(),
             self.loans - loans,
             self.machines.iter().map(commits).map(writes_for).sum::<f32>(),
+            self.relays().count(),
         );
         (last, urgent.len())
     }
@@ -298,6 +414,37 @@ fn ten_thousand_machines_do_so_as_quickly() {
 fn without_planners_machines_stay_behind() {
     let mut fleet = Fleet { plans: Vec::new(), ..Fleet::new(1000, 0) };
     assert_eq!(fleet.run_spell("no planner"), (SPELL as usize, 0));
+}
+
+#[test]
+fn small_machines_keep_up_by_relays_and_give_them_back() {
+    for seed in 0..2 {
+        let mut fleet = Fleet::small(1000, seed);
+        let keeps_up = |fleet: &mut Fleet, spell, within| {
+            let (last_stuck, _) = fleet.run_spell(spell);
+            assert!(last_stuck <= within, "machines were behind until second {last_stuck}");
+        };
+        keeps_up(&mut fleet, "start", 40);
+        let needed = fleet.relays().count();
+        keeps_up(&mut fleet, "steady", 0);
+        assert!((20..=70).contains(&needed) && fleet.relays().count() <= needed + 5, "{needed} relays");
+        assert!(fleet.relays().all(|it| it.seen.report.leads.is_empty()));
+        let leaders = fleet.machines.iter().filter(|it| !it.seen.report.leads.is_empty());
+        assert!(leaders.flat_map(|it| &it.databases).all(|it| it.demand.cores < 0.3));
+        for (id, team) in fleet.teams.iter().flatten().filter(|(_, team)| !team.relays.is_empty()) {
+            let racks = BTreeSet::from_iter(team.relays.iter().map(|(number, _)| number % CELL % RACKS));
+            assert!(racks.len() >= 2 && fleet.rates[id.0 as usize] > 300.0, "{id} has {:?}", team.relays);
+        }
+        fleet.lose_rack();
+        keeps_up(&mut fleet, "a rack is lost", 20);
+        fleet.move_hot_spots();
+        keeps_up(&mut fleet, "hot spots move", 40);
+        if seed == 0 {
+            fleet.rates.iter_mut().for_each(|rate| *rate /= 30.0);
+            (0..6).for_each(|_| keeps_up(&mut fleet, "night", 0));
+            assert_eq!(fleet.relays().count(), 0);
+        }
+    }
 }
 
 fn number_of(server: &Server) -> usize {
