@@ -1,0 +1,52 @@
+# Placing relays, and leading clients to them
+
+[relays.md](relays.md) is about what a relay and its owner say to each other. This is about all that surrounds them: who is one, how many there are, and how a client uses them.
+
+## Who is a relay
+
+The owner keeps a *roster* in the commit store, and sends a letter to each server on it that is not attached.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| How long does an appointment last? | Until a roster no longer names it, under any owner. So relays attach to a new owner with no letter. | As long as the owner, like a standby's. A letter takes up to 500 ms, which is more than a failover should. |
+| How does a client hear of relays? | Whoever serves it sends the list unasked, at each change and every 5 s. A database without relays costs one look into an empty table. | In the answer to `Route`. That message can't change, any server gives it and would have to read the roster, and a client that has its owner never asks again. So a process's first transaction goes to the owner. |
+| Who decides how many? | The owner, by a pure function of the reports that it reads anyway. | The cell's planner. It would add a report and a letter to each step, and has no more to go by. Two owners may choose one idle server at once, and one of them leaves it after 10 s. |
+| What is a relay's load? | Its measured work for that database, in its report. | Its server's whole load. A relay beside other work would then never leave. |
+
+## How many
+
+Two once the owner's machine is half full, more whenever they are half full, and fewer after five minutes below a quarter. One more at a time was the first plan. But each step takes some 8 s to show
+in the reports, and the busiest database needs six to sixteen. So the count goes straight to what would leave them 40% full, and doubles if a relay is saturated, since its demand can't be seen then.
+
+The rule looks at the machine's supply, and not at its capacity. That is less if one thread is the limit, as with one client process on a large machine, and relays would not help there.
+
+`placement/simulation.rs` has 1,000 machines of one core, with 80,000 transactions a second over 4,000 databases. A transaction costs an owner 475 µs, or 108 µs and a relay 380 µs. Two seeds gave:
+
+| | transactions on machines that could not keep up, at first | until second | relays after a minute |
+| --- | --: | --: | --: |
+| the whole load begins at once | 14% | 8, 8 | 26, 34 |
+| one rack of six is lost | none | | 26, 32 |
+| all the busiest databases change | 17% | 7, 8 | 58, 65 |
+| the load falls to a thirtieth | none | | 0 after six minutes |
+
+The model is kind: clients spread at once, and a relay is warm in 3 s. No relay was beside an etcd leader.
+
+## The client
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| What keeps to one relay? | A transaction. The heartbeat and the pins share its connection's *course*. | The process, which would have needed no change in those. But each repeated read that wins would then cost all of its writers their locks and ids, since the owner knows a writer by its link. |
+| Which of the two? | The connection's last, unless the other has two requests fewer under way. | Always the first. With few processes the relays' loads differ too much, and one that falls silent would collect all threads. |
+| Who dials? | A short thread, which also has the owner compare histories. A transaction only uses a relay that is ready. | The transaction, as for an owner. It would wait 300 ms for a dead relay while another is at hand. |
+| When is a read repeated? | After a silence of the usual time plus four deviations, between 10 and 60 ms. One read in ten at most. | After a fixed 10 ms. A slow owner makes all relays slow at once, and they would get twice the load. |
+| Whose answers count? | Those of one owner, by its server's run and its epoch, over any link that it has answered a comparison on. | Those of one link, as before. A second link could never be added under load, since that took a moment in which nothing new had been seen. |
+| What if both relays have lost the owner? | The client waits a second for them. A lock's holder does not. | Going to the owner at once. All processes would then dial a new owner of one core, while it takes over. |
+
+Three things were nearly wrong:
+
+- An owner's `Abandoned` means that it will never order a commit, so the client stops waiting for that to expire. A relay's means only that its trunk has ended.
+- A writer that leaves a silent relay sends `End` there, lest a request that is read later hold a turn for nobody. The first version did so for every line without a reservation, and the heartbeat's line has none: it could have given back
+  the very lock that it was reclaiming.
+- A server that was the owner can be a relay the next moment, on the same link. So a relay serves only those who have sent `CompareVia`, which also keeps version 6 away.
+
+What is left: if a relay fails between the grant of a lock and the client's hearing of it, that lock stays for its 3 s, as after a reset link. The fault check showed one such stall of 3.7 s.
