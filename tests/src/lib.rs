@@ -15,6 +15,7 @@ mod built;
 mod following;
 mod mixed_load;
 mod ports;
+mod relayed;
 mod release;
 mod running;
 mod skip;

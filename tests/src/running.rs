@@ -26,6 +26,7 @@ pub struct Pagefold {
     pub url: String,
     program: PathBuf,
     arguments: Vec<String>,
+    variables: Vec<(&'static str, String)>,
     child: Option<Child>,
     folder: TempDir,
     ports: Ports,
@@ -59,7 +60,7 @@ impl Pagefold {
 
     fn serve_in(place: &Path, ports: Ports, release: &Release, more: &[&str]) -> Self {
         let address = format!("127.0.0.1:{}", ports.first);
-        Self::launch(place, release, &[&["serve", "--listen", &address], more].concat(), ports)
+        Self::launch(place, release, &[&["serve", "--listen", &address], more].concat(), &[], ports)
     }
 
     /// Starts a replicated cluster, with more arguments such as `--servers 1`.
@@ -69,18 +70,40 @@ impl Pagefold {
 
     /// The same, of any release.
     pub fn cluster_release(release: &Release, more: &[&str]) -> Self {
-        let ports = Ports::claim();
-        let port = ports.first.to_string();
-        Self::launch(&env::temp_dir(), release, &[&["cluster", "up", "--port", &port], more].concat(), ports)
+        Self::cluster_of(release, &[], more)
     }
 
-    fn launch(place: &Path, release: &Release, arguments: &[&str], ports: Ports) -> Self {
+    /// The same, of this release, with more variables in its environment.
+    pub fn cluster_with_variables(variables: &[(&'static str, String)], more: &[&str]) -> Self {
+        Self::cluster_of(&Release::current(), variables, more)
+    }
+
+    fn cluster_of(release: &Release, variables: &[(&'static str, String)], more: &[&str]) -> Self {
+        let ports = Ports::claim();
+        let port = ports.first.to_string();
+        Self::launch(
+            &env::temp_dir(),
+            release,
+            &[&["cluster", "up", "--port", &port], more].concat(),
+            variables,
+            ports,
+        )
+    }
+
+    fn launch(
+        place: &Path,
+        release: &Release,
+        arguments: &[&str],
+        variables: &[(&'static str, String)],
+        ports: Ports,
+    ) -> Self {
         let folder = tempfile::Builder::new().prefix("pagefold-test-").tempdir_in(place).unwrap();
         let arguments = arguments.iter().map(ToString::to_string).collect();
         let mut this = Self {
             url: String::new(),
             program: release.binary.clone(),
             arguments,
+            variables: variables.into(),
             child: None,
             folder,
             ports,
@@ -94,6 +117,7 @@ impl Pagefold {
         assert!(self.child.is_none(), "it is running");
         let log = File::options().create(true).append(true).open(self.path("log")).unwrap();
         let mut command = Command::new(&self.program);
+        command.envs(self.variables.clone());
         command.args(&self.arguments).arg("--data").arg(self.data()).current_dir(self.folder.path());
         let child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn().unwrap();
         let lines = BufReader::new(self.child.insert(child).stdout.take().unwrap()).lines();

@@ -9,6 +9,7 @@ mod limits;
 mod lines;
 mod locks;
 mod raw;
+mod relays;
 mod remains;
 mod rows;
 mod scopes;

@@ -13,13 +13,13 @@ use pagefold_tests::*;
 use crate::guarded::{Keys, attempt, eventually};
 
 /// Writes a self-signed certificate, which is its own authority, and its key.
-fn certify(keys: &Keys, name: &str, host: &str) {
+pub fn certify(keys: &Keys, name: &str, host: &str) {
     let made = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
     fs::write(keys.path(&format!("{name}.key")), made.signing_key.serialize_pem()).unwrap();
     fs::write(keys.path(&format!("{name}.pem")), made.cert.pem()).unwrap();
 }
 
-fn guard(keys: &Keys) -> [String; 3] {
+pub fn guard(keys: &Keys) -> [String; 3] {
     let options = [("--tls-cert", "server.pem"), ("--tls-key", "server.key"), ("--token-keys", "trusted")];
     options.map(|(option, file)| keys.option(option, file))
 }
@@ -29,7 +29,7 @@ fn serve(keys: &Keys, host: &str) -> Pagefold {
     Pagefold::serve_with(&guard(keys).each_ref().map(String::as_str))
 }
 
-fn client(pagefold: &Pagefold, keys: &Keys, authority: &str, arguments: &str) -> Command {
+pub fn client(pagefold: &Pagefold, keys: &Keys, authority: &str, arguments: &str) -> Command {
     let mut command = pagefold.client(binary());
     command.env("PAGEFOLD_TOKEN", keys.token("*", "admin")).env("PAGEFOLD_CA", keys.path(authority));
     command.args(arguments.split(' '));

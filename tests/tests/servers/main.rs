@@ -19,6 +19,7 @@ mod overload;
 mod own_etcd;
 mod rack;
 mod regions;
+mod relays;
 mod retirements;
 mod settings;
 mod slow_packs;
