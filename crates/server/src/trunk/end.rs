@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Version};
 use pagefold_history::Commit;
 use pagefold_protocol::frame::{self, Frame};
 use pagefold_protocol::trunk::{Ask, Attachment, ClientNo, Down, Precheck, Up, Vouch};
@@ -165,7 +165,12 @@ impl OwnerEnd {
         self.node.region.unless_outdated(owner)?;
         reader.authority().check_present()?;
         reader.authority().check_settled()?;
-        let head = owner.vouch().inspect_err(|refusal| owner.heed(refusal))?;
+        // Pins for nobody would keep an idle database's past from being collected.
+        let head = match readers {
+            0 => reader.authority().confirm().map(|()| Version(0)),
+            _ => owner.vouch(),
+        };
+        let head = head.inspect_err(|refusal| owner.heed(refusal))?;
         Ok(Vouch {
             head,
             gap: BATCH_EVERY * owner.trunks.count() as u32,
