@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use super::link::Link;
 use super::machine::true_time;
 use super::record::{Database, NewRow, Saved};
-use super::{CLIENTS, DATABASES, FAULTS_FOR, NOW, RETENTION, SERVERS, Workload, World, millis};
+use super::{CLIENTS, DATABASES, FAULTS_FOR, NOW, RETENTION, Relaying, SERVERS, Workload, World, millis};
 
 /// How many pages have one row.
 pub const PAGES: u32 = 6;
@@ -63,8 +63,10 @@ pub struct Client {
     database: DatabaseId,
     /// That of the transaction in hand.
     pub handle: Handle,
-    /// The server that it takes for the owner.
+    /// The server that it takes for the owner, or for a relay.
     server: usize,
+    /// The last that it has chosen as a relay.
+    relay: Option<usize>,
     link: Option<Link>,
     suspects: Vec<String>,
     /// The last commit that it was told of.
@@ -117,6 +119,7 @@ impl Client {
             database: DatabaseId(0),
             handle: Handle(0),
             server: 0,
+            relay: None,
             link: None,
             suspects: Vec::new(),
             seen: None,
@@ -154,6 +157,7 @@ impl Client {
     async fn work(&mut self) {
         while self.world.stormy.load(Relaxed) {
             sleep(millis(0..200)).await;
+            self.perhaps_try_a_relay().await;
             match fastrand::u8(..20) {
                 0 => drop(
                     self.send(Request::Manage(self.database, Manage::Collect(Timestamp(u64::MAX)))).await,
@@ -169,6 +173,7 @@ impl Client {
     async fn work_in_calm(&mut self) {
         self.is_calm = true;
         for _ in 0..12 {
+            self.perhaps_try_a_relay().await;
             self.take_turn().await;
         }
         self.is_calm = false;
@@ -223,10 +228,16 @@ impl Client {
     /// A step whose answer has the newest version, if it has any.
     pub async fn take_snapshot(&mut self, request: transaction::Request) -> Option<transaction::Answer> {
         let (sent, acknowledged) = (NOW.get(), self.note(|record| record.acknowledged()));
+        let shown = self.note(|record| record.shown);
         let answer = self.step(request).await?;
         if let Some(Snapshot { version, .. }) = answer.snapshot() {
             assert!(version >= acknowledged, "one version: a stale snapshot");
+            assert!(version >= shown, "one version: a snapshot is older than one that was shown before");
+            self.note(|record| record.shown = record.shown.max(version));
             self.note(|record| record.begins.push((sent, version)));
+            if self.relay == Some(self.server) {
+                self.count("snapshots at relays");
+            }
         }
         Some(answer)
     }
@@ -299,7 +310,7 @@ impl Client {
                 answer
             }
             Some(Err(Refusal::Invalid(why))) => panic!("{why}"),
-            Some(Err(Refusal::NotOwner)) => {
+            Some(Err(Refusal::NotOwner | Refusal::Detached)) => {
                 self.find_owner().await;
                 return Outcome::Again;
             }
@@ -321,6 +332,9 @@ impl Client {
                     "exclusion: a commit came before the holder's"
                 );
                 self.world.record.lock().row_commits += u64::from(transaction.form == Form::Rows);
+                if self.relay == Some(self.server) {
+                    self.count("commits through relays");
+                }
                 if transaction.form == Form::Staged {
                     self.count("staged commits");
                 }
@@ -365,7 +379,7 @@ impl Client {
                 Some(Err(
                     Refusal::Later(_) | Refusal::AwaitingHolder | Refusal::NoRoom | Refusal::Abandoned,
                 )) => sleep(millis(0..50)).await,
-                Some(Err(Refusal::NotOwner)) => self.find_owner().await,
+                Some(Err(Refusal::NotOwner | Refusal::Detached)) => self.find_owner().await,
                 None | Some(Err(Refusal::Ailing(_))) => {
                     self.suspect();
                     self.find_owner().await;
@@ -391,7 +405,9 @@ impl Client {
             (self.server, chosen) = (server.parse().unwrap(), true);
             if let Destination::Owner(_) = directions.destination {
                 self.suspects.clear();
-                return self.compare().await;
+                self.relay = None;
+                self.compare().await;
+                return self.perhaps_try_a_relay().await;
             }
         }
     }
@@ -401,6 +417,26 @@ impl Client {
         let answer = self.send(Request::Compare(self.database, self.seen.into_iter().collect())).await;
         let has_diverged = matches!(answer, Some(Ok(Answer::Compared(Comparison::Diverged(_)))));
         assert!(!has_diverged, "no forks: an owner lacks what a client has seen");
+    }
+
+    /// Goes on at any other server that passes a comparison on, as if a list had named it.
+    async fn perhaps_try_a_relay(&mut self) {
+        if self.world.relaying == Relaying::Off || fastrand::u8(..3) == 0 {
+            return;
+        }
+        let (server, link) = (self.server, self.link.take());
+        self.server = (server + fastrand::usize(1..SERVERS)) % SERVERS;
+        match self.send(Request::CompareVia(self.database, self.seen.into_iter().collect())).await {
+            Some(Ok(Answer::ComparedBy(comparison, owner))) => {
+                assert!(
+                    !matches!(comparison, Comparison::Diverged(_)),
+                    "no forks: a relay's owner lacks a commit"
+                );
+                let process = self.world.wiring[self.server].process();
+                self.relay = process.filter(|(node, _)| node.run.id() != owner.server).map(|_| self.server);
+            }
+            _ => (self.server, self.link) = (server, link),
+        }
     }
 
     fn suspect(&mut self) {

@@ -27,12 +27,23 @@ impl Peer for UnboundedSender<Vec<u8>> {
     }
 }
 
+/// Passes on answers, and not what a server sends unasked.
+struct Answers(UnboundedSender<Vec<u8>>);
+
+impl Peer for Answers {
+    fn send(&self, frame: &[u8]) {
+        if frame[4..8] != frame::ONE_WAY.to_le_bytes() {
+            Peer::send(&self.0, frame);
+        }
+    }
+}
+
 impl Link {
     /// `None` if the server is dead.
     pub fn open(world: Arc<World>, client: usize, server: usize) -> Option<Self> {
         let ((peer, responses), (requests, mut on_the_way)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let socket = world.wiring[server].connect(client, Arc::new(peer))?;
+        let socket = world.wiring[server].connect(client, Arc::new(Answers(peer)))?;
         tokio::spawn(async move {
             while let Some((arrival, frame)) = on_the_way.recv().await {
                 sleep_until(arrival).await;

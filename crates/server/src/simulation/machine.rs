@@ -19,14 +19,14 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::stores::Cable;
-use super::{CLIENTS, NOW, STEP, World, millis, paused_runtime, step};
+use super::{CLIENTS, NOW, Relaying, SERVERS, STEP, World, millis, paused_runtime, step};
 use crate::authorization::Security;
 use crate::groups::{CommitStores, Groups, Host};
 use crate::log::Log;
 use crate::node::{ClientSession, Node};
 use crate::overload::AdmissionQueue;
 use crate::owner::TurnSettings;
-use crate::ownership::OwnershipState;
+use crate::ownership::{OwnershipState, RelayCount};
 use crate::reply::Peer;
 
 /// Where the clocks start, in microseconds.
@@ -42,6 +42,8 @@ pub struct Wiring {
     pub stores_cut: Mutex<Duration>,
     /// Until when it is cut off from each client.
     pub clients_cut: Mutex<[Duration; CLIENTS]>,
+    /// Until when nothing that it sends reaches each other server.
+    pub trunks_cut: Mutex<[Duration; SERVERS]>,
     /// How wrong its clock is, in microseconds.
     skew: AtomicU64,
     /// The name of its stopwatch, which is new at each start.
@@ -49,6 +51,11 @@ pub struct Wiring {
 }
 
 impl Wiring {
+    /// `None` while it is dead.
+    pub fn process(&self) -> Option<(Arc<Node>, Handle)> {
+        self.process.lock().clone()
+    }
+
     /// Opens a connection, unless the server is dead.
     pub fn connect(
         &self,
@@ -72,7 +79,8 @@ impl Wiring {
 
     /// What its stopwatch shows.
     pub fn reading(&self) -> Reading {
-        Reading { stopwatch: self.stopwatch.load(Relaxed), millis: 0 }.after(NOW.get())
+        let stopwatch = self.stopwatch.load(Relaxed);
+        Reading { stopwatch, millis: stopwatch % 100_000 }.after(NOW.get())
     }
 }
 
@@ -201,6 +209,14 @@ impl Machine {
         let groups = groups.unwrap();
         let home = groups.numbered(self.number as u16 % 2).unwrap();
         let node = Node::new(self.number.to_string(), None, groups, home, Arc::new(packs), options, TURNS);
+        if self.world.relaying != Relaying::Off {
+            *node.handovers.relay_count.lock() = RelayCount::Fixed(SERVERS - 1);
+            _ = node.relays.dial.set(super::trunks::dialer(self.world.clone(), self.number));
+            // Under so many faults, few appointments come about.
+            if fastrand::u8(..4) > 0 {
+                runtime.spawn(relay_everything(node.clone()));
+            }
+        }
         *wiring.process.lock() = Some((node.clone(), runtime.handle().clone()));
         let conditions = node.groups.conditions().clone();
         runtime.spawn(async move { conditions.lag.keep_sampling(async || ()).await });
@@ -227,11 +243,21 @@ impl Drop for Machine {
     }
 }
 
+async fn relay_everything(node: Arc<Node>) {
+    loop {
+        for listing in node.catalog.list(&Scope("*".into()), None).await.unwrap_or_default() {
+            let node = node.clone();
+            tokio::spawn(async move { node.relays.serve(&node, listing.id).await });
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
 /// Does what an overloaded server or an operator would.
 async fn hand_everything_over(node: Arc<Node>) {
     for listing in node.catalog.list(&Scope("*".into()), None).await.unwrap_or_default() {
         if let Some(owner) = node.owner(listing.id) {
-            let successor = fastrand::usize(..super::SERVERS).to_string();
+            let successor = fastrand::usize(..SERVERS).to_string();
             if fastrand::bool() {
                 let _ = node.handovers.move_to(&owner, &successor).await;
             } else {

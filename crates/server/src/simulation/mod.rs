@@ -11,6 +11,7 @@ mod link;
 mod machine;
 mod record;
 mod stores;
+mod trunks;
 mod turns;
 
 use std::cell::Cell;
@@ -52,10 +53,20 @@ enum Workload {
     TakingTurns,
 }
 
+/// Whether the databases have relays. If so, each client keeps changing between those and the owner.
+#[derive(Clone, Copy, PartialEq)]
+enum Relaying {
+    Off,
+    On,
+    /// The relays skip their question to the owner, which the checks must notice.
+    WithoutAsking,
+}
+
 /// All that outlives a server.
 struct World {
     runtime: Handle,
     workload: Workload,
+    relaying: Relaying,
     groups: [Arc<Memory>; 2],
     packs: Arc<Objects>,
     wiring: [Arc<Wiring>; SERVERS],
@@ -99,6 +110,16 @@ impl World {
         }
     }
 
+    /// One server can't reach another for a while, and perhaps not the other way either.
+    fn cut_trunks(&self) {
+        let (one, other, until) =
+            (fastrand::usize(..SERVERS), fastrand::usize(..SERVERS), NOW.get() + millis(0..3000));
+        self.wiring[one].trunks_cut.lock()[other] = until;
+        if fastrand::bool() {
+            self.wiring[other].trunks_cut.lock()[one] = until;
+        }
+    }
+
     /// How much longer a message to or from a store takes.
     fn store_delay(&self) -> Duration {
         if NOW.get() < *self.slow_until.lock() { millis(0..200) } else { Duration::ZERO }
@@ -123,12 +144,17 @@ fn step(runtime: &Runtime) {
 }
 
 fn simulate(seed: u64, workload: Workload, upgrade_from: Duration) -> Record {
+    simulate_with(seed, workload, Relaying::Off, upgrade_from)
+}
+
+fn simulate_with(seed: u64, workload: Workload, relaying: Relaying, upgrade_from: Duration) -> Record {
     fastrand::seed(seed);
     NOW.set(Duration::ZERO);
     let runtime = paused_runtime();
     let world = Arc::new(World {
         runtime: runtime.handle().clone(),
         workload,
+        relaying,
         groups: Default::default(),
         packs: Arc::new(Objects::memory()),
         wiring: Default::default(),
@@ -152,6 +178,9 @@ fn simulate(seed: u64, workload: Workload, upgrade_from: Duration) -> Record {
         }
         if world.strikes(1000) {
             fastrand::choice(&mut machines).unwrap().stumble();
+        }
+        if relaying != Relaying::Off && world.strikes(800) {
+            world.cut_trunks();
         }
         if world.strikes(2000) {
             world.hold_election();
@@ -193,7 +222,25 @@ fn the_promises_hold_for_every_seed_while_an_upgrade_is_completed() {
     check_every_seed(|seed| simulate(seed, Workload::Plain, Duration::from_secs(3 + seed % 20)));
 }
 
-fn check_every_seed(simulate: fn(u64) -> Record) {
+#[test]
+fn the_promises_hold_for_every_seed_through_relays() {
+    let workload = |seed| [Workload::Plain, Workload::TakingTurns][seed as usize % 2];
+    check_every_seed(move |seed| simulate_with(seed, workload(seed), Relaying::On, Duration::ZERO));
+}
+
+#[test]
+fn a_relay_that_skips_its_question_to_the_owner_is_caught() {
+    let is_caught = |seed| {
+        let run = thread::spawn(move || {
+            simulate_with(seed, Workload::Plain, Relaying::WithoutAsking, Duration::ZERO)
+        });
+        let complaint = run.join().err().and_then(|panic| panic.downcast::<String>().ok());
+        complaint.is_some_and(|it| it.contains("one version: a stale snapshot"))
+    };
+    assert!((0..20).any(is_caught));
+}
+
+fn check_every_seed(simulate: impl Fn(u64) -> Record + Copy + Send + Sync + 'static) {
     let (seeds, failed, totals) = (seeds(), Mutex::new(Vec::new()), Mutex::new(record::Totals::default()));
     let next = AtomicU64::new(seeds.start);
     let work = || {
@@ -218,5 +265,9 @@ fn a_seed_replays_exactly() {
         let run =
             || simulate(seed, [Workload::Plain, Workload::TakingTurns][seed as usize % 2], Duration::ZERO);
         assert!(run() == run(), "seed {seed} ran differently the second time");
+    }
+    for seed in 0..4 {
+        let run = || simulate_with(seed, Workload::TakingTurns, Relaying::On, Duration::ZERO);
+        assert!(run() == run(), "seed {seed} ran differently the second time, with relays");
     }
 }

@@ -41,6 +41,8 @@ pub struct Database {
     pub expired: Vec<(Version, Duration)>,
     /// When each snapshot of the present was asked for, and the version that it gave.
     pub begins: Vec<(Duration, Version)>,
+    /// The newest of those.
+    pub shown: Version,
     pub holds: Vec<Hold>,
     /// The first and the last id of each loose allocation, and who issued it.
     pub loose_ids: Vec<(Epoch, i64, i64)>,
