@@ -14,6 +14,9 @@ use crate::reply::Peer;
 /// No larger buffer is kept from one write to the next.
 const LARGEST_KEPT: usize = 256 << 10;
 
+/// A relay applies this much in under a millisecond, for which its next reader then waits.
+const MOST_LOG_KEPT_BACK: usize = 16 << 10;
+
 /// The way to one relay.
 pub struct Trunk {
     /// The relay's address.
@@ -34,6 +37,8 @@ struct Queue {
     frames: Vec<u8>,
     /// Whether somebody is going to flush it anyway.
     is_due: bool,
+    /// Whether it has more than the log.
+    is_awaited: bool,
 }
 
 impl Trunk {
@@ -58,12 +63,21 @@ impl Trunk {
         }
     }
 
-    pub(super) fn put_frame(&self, frame: &[u8]) {
+    fn put_frame(&self, frame: &[u8]) {
         if let Some(queue) = &mut *self.queue.lock() {
             queue.frames.extend_from_slice(frame);
+            queue.is_awaited = true;
             if !std::mem::replace(&mut queue.is_due, true) {
                 self.knock.notify_one();
             }
+        }
+    }
+
+    /// Adds a frame of the log, and corks. Nobody waits for that, so as a rule it leaves with the next message.
+    pub(super) fn put_log(&self, frame: &[u8]) {
+        if let Some(queue) = &mut *self.queue.lock() {
+            queue.frames.extend_from_slice(frame);
+            queue.is_due = true;
         }
     }
 
@@ -75,11 +89,11 @@ impl Trunk {
     /// Sends what has been put. If that is held, whoever holds it will.
     pub fn flush(&self) {
         if let Some(queue) = self.queue.lock().as_mut().filter(|_| !self.is_held.load(SeqCst)) {
-            if !queue.frames.is_empty() {
+            if std::mem::take(&mut queue.is_awaited) || queue.frames.len() > MOST_LOG_KEPT_BACK {
                 self.wire.send(&queue.frames);
+                queue.frames.clear();
+                queue.frames.shrink_to(LARGEST_KEPT);
             }
-            queue.frames.clear();
-            queue.frames.shrink_to(LARGEST_KEPT);
             queue.is_due = false;
         }
     }

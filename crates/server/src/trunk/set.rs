@@ -49,10 +49,7 @@ impl Trunks {
         if !state.trunks.is_empty() {
             let value = Down::Log(pagefold_history::value_in(write));
             let frame = frame::encode(frame::ONE_WAY, &value).expect("a write is smaller than a frame");
-            for trunk in &state.trunks {
-                trunk.cork();
-                trunk.put_frame(&frame);
-            }
+            state.trunks.iter().for_each(|trunk| trunk.put_log(&frame));
         }
         Held(self)
     }
