@@ -21,6 +21,10 @@ const SOMETIMES: f32 = 0.05;
 /// So is a lookup of which nothing is known yet.
 const PERHAPS: f32 = 0.5;
 const MEMORY: f32 = 32.0;
+/// A statement that has led to a write is given such a view for this many more runs, however seldom it does so.
+const LATELY: u16 = 256;
+/// Where writers of pages crowd, a lookup waits with them in its first few runs.
+const FIRST_RUNS: f32 = 8.0;
 
 /// What a transaction is expected to do. All but `Exclusive` are hints for scheduling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +59,16 @@ impl Purpose {
     }
 }
 
+/// Whether a transaction that may only read waits like a writer where the owner says that writers lose. If it went on to write
+/// it would surely lose there, and few applications try again.
+#[derive(Clone, Copy, Default)]
+pub struct Caution {
+    /// Before it reads rows.
+    pub with_rows: bool,
+    /// Before it reads pages, and while the schema is being changed.
+    pub with_pages: bool,
+}
+
 /// For each statement that has followed a plain `BEGIN` in this process, how often a write came after it.
 #[derive(Default)]
 pub struct WritePredictor {
@@ -72,6 +86,8 @@ struct WriteStats {
     was_overtaken: bool,
     /// Whether any has ended without a write.
     has_only_read: bool,
+    /// For how many more runs it counts as having written lately.
+    written_for: u16,
     /// Whether any such has been refused the file's true length.
     inspects: bool,
 }
@@ -80,17 +96,43 @@ impl WriteStats {
     fn is_likely_overtaken(&self) -> bool {
         self.was_overtaken && !self.has_only_read
     }
+
+    /// Whether it has only read so far, but may yet turn out to be shared with a kind of transaction that writes.
+    fn is_young_reader(&self) -> bool {
+        self.share == 0.0 && self.weight < MEMORY
+    }
 }
 
 impl WritePredictor {
-    fn write_share(&self, statement: u64) -> Option<f32> {
-        let share_of = |stats: &WriteStats| if stats.is_likely_overtaken() { 1.0 } else { stats.share };
-        lock(&self.statements).get(&statement).map(share_of)
+    /// `None` while it is unknown.
+    fn write_share(&self, statement: u64, is_lookup: bool) -> Option<f32> {
+        match lock(&self.statements).get(&statement)? {
+            stats if stats.is_likely_overtaken() => Some(1.0),
+            stats if stats.written_for > 0 => Some(stats.share.max(2.0 * SOMETIMES)),
+            stats if stats.is_young_reader() && is_lookup && self.has_written.load(Relaxed) => None,
+            stats => Some(stats.share),
+        }
     }
 
-    /// Whether no transaction that began so has ended yet.
+    /// Whether too few transactions that began so have ended to tell what follows.
     pub fn is_unknown(&self, purpose: Purpose) -> bool {
-        matches!(purpose, Purpose::Unsure { statement, .. } if self.write_share(statement).is_none())
+        matches!(purpose, Purpose::Unsure { statement, is_lookup } if self.write_share(statement, is_lookup).is_none())
+    }
+
+    /// Whether some have ended, and none has written lately.
+    pub fn only_reads(&self, statement: u64) -> bool {
+        lock(&self.statements).get(&statement).is_some_and(|it| it.written_for == 0)
+    }
+
+    pub fn caution(&self, purpose: Purpose) -> Caution {
+        let Purpose::Unsure { statement, is_lookup } = purpose else { return Caution::default() };
+        match lock(&self.statements).get(&statement) {
+            None => Caution { with_rows: is_lookup, with_pages: is_lookup },
+            Some(stats) if stats.written_for == 0 => {
+                Caution { with_rows: false, with_pages: is_lookup && stats.weight < FIRST_RUNS }
+            }
+            Some(stats) => Caution { with_rows: stats.was_overtaken, with_pages: true },
+        }
     }
 
     /// Whether a transaction that begins so would probably fail at its first write, if it did not wait its turn first.
@@ -133,9 +175,10 @@ impl WritePredictor {
             shares.clear();
         }
         // It starts as if half a transaction had only read, so that a few writes aren't yet a pattern.
-        let WriteStats { share, weight, has_only_read, .. } =
+        let WriteStats { share, weight, has_only_read, written_for, .. } =
             shares.entry(statement).or_insert(WriteStats { weight: 0.5, ..WriteStats::default() });
         *has_only_read |= !wrote;
+        *written_for = if wrote { LATELY } else { written_for.saturating_sub(1) };
         *weight = (*weight + 1.0).min(MEMORY);
         *share += (f32::from(wrote) - *share) / *weight;
     }
@@ -163,9 +206,9 @@ impl RetryState {
         }
         let write_share = match purpose {
             Purpose::Read => 0.0,
-            Purpose::Unsure { statement, is_lookup } if !is_retry => {
-                write_predictor.write_share(statement).unwrap_or(if is_lookup { PERHAPS } else { 0.0 })
-            }
+            Purpose::Unsure { statement, is_lookup } if !is_retry => write_predictor
+                .write_share(statement, is_lookup)
+                .unwrap_or(if is_lookup { PERHAPS } else { 0.0 }),
             Purpose::Unsure { .. } | Purpose::Write | Purpose::Bulk | Purpose::Exclusive { .. } => 1.0,
         };
         let tentative = write_share < ALWAYS;

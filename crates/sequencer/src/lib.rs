@@ -538,6 +538,7 @@ impl<T, C> Sequencer<T, C> {
     /// A link has ended, or its token has. Its client may be alive and have a new one, so it has a short time to come back for
     /// its reservations and its trees.
     pub fn disconnect(&mut self, link: u64, now: Instant) {
+        self.scheduler.forget_link(link);
         for id in self.scheduler.writers_of(link) {
             if self.has_reservation(id) {
                 self.validator.reservations.await_reconnection(id, now);
@@ -631,6 +632,11 @@ impl<T, C> Sequencer<T, C> {
     pub fn take_if_free(&mut self, id: WriterId, leaves: &[(PageNo, PageNo)], snapshot: Version) -> bool {
         leaves.iter().all(|(leaf, _)| !self.validator.lately_changed(*leaf, snapshot))
             && self.scheduler.take_if_free(id, leaves)
+    }
+
+    /// Once, a table for whose ids writers have waited long.
+    pub fn take_awaited_ids(&mut self) -> Option<PageNo> {
+        self.scheduler.take_awaited_ids()
     }
 
     /// The waits and conflicts of each tree so far.

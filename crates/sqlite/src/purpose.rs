@@ -43,6 +43,14 @@ pub fn guess(host: &Host) -> Purpose {
     }
 }
 
+/// What a transaction is for, if a module takes its snapshot as its first statement is being prepared. FTS5 reads its settings then.
+///
+/// Such a statement is as likely to write as any, unless it is a check.
+pub fn of_preparation(host: &Host) -> Option<Purpose> {
+    let query = host.only_running().filter(|it| !host.autocommit() && it.looks_like_a_modules())?;
+    Some(Purpose::Unsure { statement: sql::fingerprint(query.sql()?), is_lookup: true })
+}
+
 /// Whether a transaction that is about to write could not tell the application of a conflict.
 ///
 /// That is so if it commits after its statement has answered. And a backup, which alone writes with no

@@ -13,6 +13,8 @@ use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::transaction::{LockHints, RENEW_AFTER, Request, WriterHints};
 use pagefold_transaction::FileState;
 
+use crate::write_predictor::Caution;
+
 /// A writer that has read or written this many pages has too much to lose.
 const LARGE: usize = 1024;
 
@@ -61,6 +63,8 @@ pub struct Turn {
     pub protection: Protection,
     /// Whether it locks nothing until it writes.
     is_tentative: bool,
+    /// Where it does all the same.
+    pub caution: Caution,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
     pub is_large: bool,
@@ -105,8 +109,16 @@ impl Turn {
 
     /// Whether the owner has asked writers to lock what they read in a tree.
     pub fn is_crowded(&self, root: PageNo, is_writing: bool) -> bool {
-        self.is_writer(is_writing)
-            && self.lock_hints.as_ref().is_some_and(|lock_hints| lock_hints.crowded.contains(&root))
+        (self.is_writer(is_writing) || self.caution.with_rows) && self.is_listed_as_crowded(root)
+    }
+
+    fn is_listed_as_crowded(&self, root: PageNo) -> bool {
+        self.lock_hints.as_ref().is_some_and(|lock_hints| lock_hints.crowded.contains(&root))
+    }
+
+    /// Whether the next change of the schema is near, and the owner would not know to wait for this transaction.
+    pub fn is_exposed_to_schema_change(&self) -> bool {
+        self.is_tentative && self.caution.with_pages && self.is_listed_as_crowded(PageNo::FIRST)
     }
 
     /// Whether its view was made to fit later snapshots, and still may.
@@ -138,6 +150,7 @@ impl Turn {
     pub fn needs_admission(&mut self, number: PageNo) -> bool {
         let is_first = self.class.is_none();
         self.class.get_or_insert(number);
+        self.is_tentative &= !(self.caution.with_pages && self.is_listed_as_crowded(number));
         is_first && self.is_crowded(number, false)
     }
 

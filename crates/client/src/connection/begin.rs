@@ -1,6 +1,6 @@
 //! Beginning a transaction: which version it reads, and in which view.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::ValidationMode;
@@ -14,10 +14,14 @@ use super::{Connection, State};
 use crate::advice::{Opening, TransactionAdvice};
 use crate::cache::Moment;
 use crate::statement_prefetch::Occasion;
+use crate::write_predictor::Caution;
 use crate::{At, BusyHandler, Error, Purpose, Writers};
 
 /// It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
 const TENTATIVE: WriterHints = WriterHints { losses: 0, alone: false, tentative: true };
+
+/// A transaction that may only read waits no longer than this for a change of the schema.
+const LONGEST_WAIT_FOR_SCHEMA: Duration = Duration::from_millis(500);
 
 const MANY_DATABASES: usize = 16;
 const MIGRATION_HEADROOM: u32 = 1024;
@@ -99,6 +103,9 @@ impl Connection {
                 Err(error) if error == Error::no_turn() && matches!(purpose, Purpose::Unsure { .. }) => {
                     self.begin_writing(purpose, TENTATIVE, seen, None, busy_handler)
                 }
+                Ok(()) if matches!(&self.state, State::Active(it) if it.advice.turn.is_exposed_to_schema_change()) => {
+                    self.begin_between_schema_changes(purpose, writer_hints, seen, busy_handler)
+                }
                 result => result,
             };
         }
@@ -133,12 +140,38 @@ impl Connection {
         Ok(())
     }
 
+    /// Begins again through the entry queue, so that the next change of the schema lets it finish first.
+    fn begin_between_schema_changes(
+        &mut self,
+        purpose: Purpose,
+        hints: WriterHints,
+        seen: Version,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
+        let (seen, until) = (self.session.seen().unwrap_or(seen), Instant::now() + LONGEST_WAIT_FOR_SCHEMA);
+        let mut briefly = || (Instant::now() < until).then(|| busy_handler.more())?;
+        // Like any request to begin, this one ends what the last has been granted.
+        self.session.remote.pin_snapshot(None);
+        self.deactivate();
+        match self.begin_writing(purpose, WriterHints { tentative: false, ..hints }, seen, None, &mut briefly)
+        {
+            Err(Error::Busy(_)) => self.begin_writing(purpose, hints, seen, None, busy_handler),
+            result => result,
+        }
+    }
+
     /// What a transaction is to begin as, and what it tells the owner unless it begins as a reader.
     fn standing_for(&mut self, purpose: Purpose) -> (Purpose, Option<WriterHints>) {
         let (purpose, writer_hints) = match (self.session.writers, purpose) {
             // It may only read, which is not worth another's lock.
             (_, Purpose::Unsure { .. }) if self.session.remote.is_offered_lock() => {
                 (purpose, Some(TENTATIVE))
+            }
+            (Writers::Many, Purpose::Unsure { statement, .. })
+                if !self.staleness.is_zero()
+                    && self.session.process.write_predictor.only_reads(statement) =>
+            {
+                (purpose, None)
             }
             (Writers::Many, _) => {
                 (purpose, self.session.retry_state.begin(purpose, &self.session.process.write_predictor))
@@ -267,12 +300,18 @@ impl Connection {
         let lock_hints = lock_hints.filter(|_| snapshot.shape.page_count > 0 && !is_exact_by_request);
         let validation_mode = validation_mode.filter(|_| lock_hints.is_some());
         // It may well be a report that measures, checks or copies the file. So its rows are followed without padding.
-        let is_of_unknown_kind = self.session.process.write_predictor.is_unknown(purpose);
-        let is_mere_guess = is_of_unknown_kind && self.session.writers == Writers::Many;
+        // But where writers lose, it is more likely to be one of them.
+        let (predictor, has_rivals) =
+            (&self.session.process.write_predictor, self.session.writers == Writers::Many);
+        let is_crowded = has_rivals && lock_hints.as_ref().is_some_and(|it| !it.crowded.is_empty());
+        let caution = if is_crowded { predictor.caution(purpose) } else { Caution::default() };
+        let is_of_unknown_kind = !is_crowded && predictor.is_unknown(purpose);
+        let is_mere_guess = is_of_unknown_kind && has_rivals;
         let lock_hints = lock_hints.filter(|_| !is_mere_guess);
         let headroom = lock_hints.as_ref().map(|lock_hints| self.headroom(snapshot, lock_hints.headroom));
         let start = Start { snapshot, is_reader: purpose == Purpose::Read, headroom, validation_mode };
-        let advice = TransactionAdvice::new(purpose, writer_hints, lock_hints);
+        let mut advice = TransactionAdvice::new(purpose, writer_hints, lock_hints);
+        advice.turn.caution = caution;
         self.activate(start, TransactionAdvice { is_exact_by_request, is_of_unknown_kind, ..advice });
         self.session.remote.pin_snapshot(Some(snapshot.version));
     }

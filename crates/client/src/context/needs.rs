@@ -228,7 +228,8 @@ impl StatementAdvisor<'_, '_, '_> {
             _ => ReadUse::new(read, access_set, is_by_columns),
         };
         let is_likely_written = || {
-            let is_writer = !matches!(self.context.advice.purpose, Some(Purpose::Unsure { .. }));
+            let is_writer = !matches!(self.context.advice.purpose, Some(Purpose::Unsure { .. }))
+                || self.is_crowded(read.tree.root);
             // Rows that are only neighbours by their rowids are seldom read in order to be changed.
             let is_scan = read.tree.order.is_rowid() && !is_of_one_key(read) && !self.may_end_early(read);
             leads_to_write.unwrap_or(is_writer && !is_blind && !is_scan)

@@ -7,6 +7,7 @@
 //! [`concurrency_limit`]. Locks pass on when the holder's commit is durable, or when it has been silent for a lease.
 
 mod admission;
+mod company;
 mod concurrency_limit;
 mod database_lock;
 mod escalation;
@@ -40,6 +41,7 @@ use foldhash::HashMap;
 use pagefold_format::{PageNo, PageSize, Version};
 use pagefold_protocol::transaction::{LockHints, TreeReport};
 
+use self::company::Company;
 pub use self::concurrency_limit::Class;
 use self::concurrency_limit::{ConcurrencyLimit, LossRate, Outcome};
 use self::database_lock::BESIDE_OTHERS;
@@ -59,7 +61,7 @@ use self::rowid_allocations::RowidAllocations;
 use self::slow_writers::SlowWriters;
 use self::trees::Trees;
 use self::tuning::silence::{HEARTBEAT_TIMEOUT, SILENCE_MEMORY, USUAL_SILENCES};
-use self::tuning::{AT_ONCE, CONTENTION_MEMORY, HEAD_START, headroom};
+use self::tuning::{AT_ONCE, HEAD_START, headroom};
 use self::writer::{Place, State, Wait, Writer};
 use pagefold_validator::{LONGEST_GAP, WriterId};
 
@@ -120,7 +122,7 @@ pub struct Scheduler {
     /// Interior pages in which a commit that is not yet durable has changed an entry.
     dirty_interior_pages: Vec<(Version, PageNo)>,
     trees: Trees,
-    last_overlap: Option<Instant>,
+    company: Company,
     /// The last transaction that began as one that may yet write, and when.
     last_prospect: Option<(WriterId, Instant)>,
     /// The last writer whose lease ran out, until it ends or another comes. It holds nothing, but may yet commit.
@@ -159,7 +161,7 @@ impl Scheduler {
     }
 
     pub fn expect_other_writers(&mut self, now: Instant) {
-        self.last_overlap = Some(now);
+        self.company.suspect(now);
     }
 
     /// A transaction has begun that will write beside others, if it writes at all. Two such at once are as good as an overlap.
@@ -214,7 +216,7 @@ impl Scheduler {
     }
 
     pub fn is_contended(&self, now: Instant) -> bool {
-        self.is_always_contended || self.last_overlap.is_some_and(|at| now < at + CONTENTION_MEMORY)
+        self.is_always_contended || self.company.is_expected(now)
     }
 
     /// What a writer that has passed the entry queue should do, if there are other writers.
@@ -233,6 +235,7 @@ impl Scheduler {
                 .filter(|(_, w)| w.is_crowded(self.writers.len()))
                 .map(|(class, _)| class.root())
                 .chain(self.trees.with_costly_reads())
+                .chain(self.company.expects_schema_change(now).then_some(PageNo::FIRST))
                 .collect(),
             escalated_locks: self.escalated_locks(),
         })?;
@@ -280,7 +283,7 @@ impl Scheduler {
             self.escalated_locks.blamed(page, now);
             self.trees.cost_an_attempt(page, now);
             self.slow_writers.lost(id, now);
-            self.expect_other_writers(now);
+            self.company.note_overlap(now);
         }
         self.forget(id, counts, now);
     }
@@ -376,6 +379,11 @@ impl Scheduler {
         self.allocations.tables_of(id).chain(self.locks.trees_of(id))
     }
 
+    /// A process has gone.
+    pub fn forget_link(&mut self, link: u64) {
+        self.company.forget(link);
+    }
+
     /// The writers that came over one link.
     pub fn writers_of(&self, link: u64) -> Vec<WriterId> {
         let mut writers = self.find(|id, _| id.link == link);
@@ -385,6 +393,7 @@ impl Scheduler {
 
     /// Forgets the lines of rowid allocations, since their root pages may now be those of other tables.
     pub fn forget_tables(&mut self, now: Instant) {
+        self.company.note_schema_change(now);
         self.allocations.clear_lines();
         self.wake_nudged(now);
     }
@@ -407,6 +416,11 @@ impl Scheduler {
     /// Notes the tree that a client blames for a conflict.
     pub fn blame(&mut self, tree: PageNo) {
         self.trees.lost(tree);
+    }
+
+    /// Once, the first table for whose ids writers have waited long.
+    pub fn take_awaited_ids(&mut self) -> Option<PageNo> {
+        self.allocations.take_long_awaited()
     }
 
     /// The waits and conflicts of each tree so far.
@@ -450,7 +464,7 @@ impl Scheduler {
     fn writer_outside(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
         let is_beside_lapsed = self.lapsed.take().is_some_and(|lapsed| lapsed != id);
         if is_beside_lapsed || self.writers.len() > usize::from(self.writers.contains_key(&id)) {
-            self.last_overlap = Some(now);
+            self.company.note_overlap(now);
         }
         if losses > 0 && !self.is_writing(id) {
             self.slow_writers.note_retry(id);
@@ -479,7 +493,10 @@ impl Scheduler {
                     _,
                     Wait::Tree(tree) | Wait::Lock(tree) | Wait::LockOrder(tree) | Wait::Protected(tree),
                 ) => self.trees.waited(tree, now - since, false),
-                Place::Behind(_, Wait::RowidAllocation(table)) => self.trees.waited(table, now - since, true),
+                Place::Behind(_, Wait::RowidAllocation(table)) => {
+                    self.trees.waited(table, now - since, true);
+                    self.allocations.note_wait(table, now - since);
+                }
                 _ => {}
             }
             self.set_state(id, State::Running { heard: now });

@@ -7,7 +7,11 @@ use std::time::Duration;
 
 use super::frequency::Threshold;
 
-/// The database counts as contended for this long after two writers overlap.
+/// The database counts as contended for this long after two writers overlap, or two processes have committed.
+pub const COMPANY_MEMORY: Duration = Duration::from_secs(10 * 60);
+/// For this long after a change of the schema among other writers, whoever may write passes the entry queue.
+pub const SCHEMA_MEMORY: Duration = Duration::from_secs(5);
+/// The database counts as contended for this long after it has got a new owner.
 pub const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
 /// Or after two processes have begun transactions that may write, within this time of each other.
 pub const AT_ONCE: Duration = Duration::from_millis(2);
@@ -100,7 +104,7 @@ pub mod ids {
     use super::{Duration, Threshold};
 
     /// A table's exact allocations have no limit, if this many commits take another number of ids than they foretold.
-    pub const WRONG_COUNTS: Threshold = Threshold { once_in: 32, memory: 128 };
+    pub const WRONG_COUNTS: Threshold = Threshold { once_in: 128, memory: 512 };
     /// Nor have those of a process that has given back this many in a row.
     pub const RELEASES_BEFORE_DISTRUST: u8 = 2;
 
@@ -111,7 +115,9 @@ pub mod ids {
     /// Each time that it stays vacant, this many times more of them do.
     pub const CASUALTY_GROWTH: usize = 4;
 
-    /// How many may hold a table's ids at first.
+    /// How many may hold a table's ids before any has committed. Each commit adds one, until a holder is dropped.
+    pub const UNPROVEN_WINDOW: usize = 2;
+    /// How many are thought to be of use at first.
     pub const FIRST_WINDOW: usize = 32;
     /// A window stops growing at this many times the length of its line.
     pub const WINDOW_HEADROOM: usize = 4;
@@ -121,6 +127,9 @@ pub mod ids {
     pub const NARROWED_WINDOW: usize = 8;
     /// It shrinks by one for each holder that is dropped, and takes this many commits to grow again.
     pub const COMMITS_FOR_EACH_DROP: usize = 64;
+
+    /// The server's log tells how to loosen the ids, once writers have waited this long in all for their turns at them.
+    pub const LONG_WAITS: Duration = Duration::from_secs(10);
 
     /// Tables share one queue if their lines are in a deadlock this often, for each commit to any of them.
     pub const DEADLOCKS: Threshold = Threshold { once_in: 512, memory: 16 * 1024 };

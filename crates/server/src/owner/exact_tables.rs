@@ -9,9 +9,9 @@ use std::sync::Arc;
 use arc_swap::ArcSwapOption;
 use pagefold_format::collation::Encoding;
 use pagefold_format::{Page, PageNo, Version, schema, schema_table, tree};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::ExactTables;
 use pagefold_protocol::rows::{MaxRowid, Rows};
+use pagefold_protocol::{Ids, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::Owner;
@@ -138,6 +138,21 @@ impl Owner {
     /// The tables that keep exact ids though the others have loose ones.
     pub fn exact_tables(&self) -> ExactTables {
         self.settings.exact_tables().map(|list| list.report()).unwrap_or_default()
+    }
+
+    /// Says in the log how writers could be spared their turns at a table's ids, unless that has been chosen already.
+    pub(super) fn tell_of_waits_for_ids(&self, table: PageNo) {
+        if self.settings().ids != Ids::Loose {
+            let (name, head) = (&self.ownership.listing.name, self.history.head().version);
+            let table =
+                schema::describe(table, |page| Some(self.history.versions().cached(page, head)??.page));
+            tracing::warn!(
+                database = %name,
+                "writers take turns for the exact ids of {}; if the application would be right on PostgreSQL, run \
+                 `pagefold set {name} ids loose`, with `--exact TABLE,TABLE` for the tables that are numbered for people",
+                table.as_deref().unwrap_or("a table")
+            );
+        }
     }
 
     /// Gives every table loose ids but these, durably.

@@ -148,7 +148,10 @@ impl Database {
         // A transaction that begins with a pragma may go on to write too.
         let may_write = guess != Purpose::Read || !host.autocommit() && !host.is_between_statements();
         if !(takes_lock || may_write && self.must_not_lose(host)) {
-            return guess;
+            let may_prepare_write = guess == Purpose::Read
+                && !self.may_have_measure
+                && self.connection.writers() == Writers::Many;
+            return may_prepare_write.then(|| purpose::of_preparation(host)).flatten().unwrap_or(guess);
         }
         Purpose::Exclusive { is_asked_for }
     }
@@ -240,7 +243,8 @@ impl Database {
     /// A statement that must not meet a conflict asks for a predicate lock if it can, and else for the whole database.
     fn take_snapshot(&mut self, purpose: Purpose) -> Result<(), Error> {
         let opening = self.machine.tracker.opening().map(|compiled| compiled.fingerprint);
-        if let Some(statement) = opening.filter(|_| purpose.is_exclusive()) {
+        // No predicate lock is given inside a transaction, and to ask for one would mean standing in line twice.
+        if let Some(statement) = opening.filter(|_| purpose.is_exclusive() && !self.is_in_transaction()) {
             self.take_snapshot(Purpose::Write)?;
             let is_predicate_locked = self.connection.ask_for_predicate_lock(statement, &mut self.waiter);
             if is_predicate_locked == Ok(true) {

@@ -58,7 +58,7 @@ impl Counts {
     pub fn note_use(&mut self, writer: WriterId, foretold: Option<u32>, used: u32) {
         match foretold {
             Some(foretold) if foretold == used => self.wrong_counts.note_occasion(),
-            Some(_) => self.wrong_counts.note_event(WRONG_COUNTS),
+            Some(_) => self.note_wrong_count(),
             // A process that has learned that its count varies is no reason to believe the next new one.
             None if self.habit.0 != used || self.habit.1 < HABIT => {}
             None => self.wrong_counts.note_occasion(),
@@ -78,7 +78,14 @@ impl Counts {
             AllocationKind::Ordered { .. } => {
                 self.most_used[1] = self.most_used[1].max(request.count.unwrap_or(0))
             }
-            _ => self.wrong_counts.note_event(WRONG_COUNTS),
+            _ => self.note_wrong_count(),
+        }
+    }
+
+    /// One wrong count is no pattern, unless the table has had hardly any right ones.
+    fn note_wrong_count(&mut self) {
+        for _ in 0..=u8::from(self.commits < FIRST_BLOCKS) {
+            self.wrong_counts.note_event(WRONG_COUNTS);
         }
     }
 

@@ -36,6 +36,7 @@ pub struct Line {
     watchers: Vec<WriterId>,
     counts: Counts,
     window: Window,
+    was_last_unlimited: bool,
 }
 
 struct Slot {
@@ -58,8 +59,17 @@ enum Holder {
 /// Who stands where.
 impl Line {
     pub fn new(counter: Counter, saved: Version) -> Self {
-        let (slots, watchers, counts, window) = Default::default();
-        Self { counter, slots, last_commit: saved, casualties: 1, watchers, counts, window }
+        let (slots, watchers, counts, window, was_last_unlimited) = Default::default();
+        Self {
+            counter,
+            slots,
+            last_commit: saved,
+            casualties: 1,
+            watchers,
+            counts,
+            window,
+            was_last_unlimited,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -92,6 +102,11 @@ impl Line {
 
     pub fn holder_without_limit(&self) -> Option<WriterId> {
         self.slots.back().filter(|last| last.count.is_none())?.writer()
+    }
+
+    /// Whether its last holder had no limit, so that nobody could be beside it.
+    pub fn is_one_at_a_time(&self) -> bool {
+        self.was_last_unlimited
     }
 
     pub fn first_holder_if_full(&self) -> Option<WriterId> {
@@ -171,6 +186,7 @@ impl Line {
             // The last in line may change its mind about how many it needs.
             None => self.counts.to_grant(writer, request),
         };
+        self.was_last_unlimited = slot.count.is_none();
         // It asks again only if it has run out.
         if std::mem::replace(&mut slot.foretold, request.count).is_some() {
             self.counts.note_shortfall(request);

@@ -18,7 +18,7 @@ use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
 use self::line::{Line, News};
 use super::WriterId;
 use super::frequency::Frequency;
-use super::tuning::ids::DEADLOCKS;
+use super::tuning::ids::{DEADLOCKS, LONG_WAITS};
 
 /// A client chooses these.
 const MOST_TABLES: usize = 4096;
@@ -34,6 +34,9 @@ pub struct RowidAllocations {
     /// queue, and give out their ids in the order of the writers' arrivals.
     entangled: Vec<(PageNo, Frequency)>,
     news: News,
+    /// How long writers have waited behind holders with no limit, and for which table's ids they did last.
+    waited: (Duration, Option<PageNo>),
+    has_told_of_waits: bool,
 }
 
 struct Holdings {
@@ -129,6 +132,20 @@ impl RowidAllocations {
         let line = self.lines.get_mut(&table)?;
         let is_first = !self.writers.contains_key(&writer);
         line.holder_without_limit().or_else(|| line.first_holder_if_full().filter(|_| is_first))
+    }
+
+    /// A writer has waited for a table's ids.
+    pub fn note_wait(&mut self, table: PageNo, time: Duration) {
+        if self.lines.get(&table).is_some_and(Line::is_one_at_a_time) {
+            self.waited = (self.waited.0 + time, Some(table));
+        }
+    }
+
+    /// Once, a table in which writers have taken turns for long.
+    pub fn take_long_awaited(&mut self) -> Option<PageNo> {
+        let table = self.waited.1.filter(|_| self.waited.0 > LONG_WAITS && !self.has_told_of_waits);
+        self.has_told_of_waits |= table.is_some();
+        table
     }
 
     /// Has a writer nudged at the next change of a table's line.

@@ -182,6 +182,7 @@ impl Visit<'_> {
             self.owner.serial.deferred.shrink();
         }
         kept.settle(sequencer, is_unread && sequencer.is_idle());
+        sequencer.take_awaited_ids().inspect(|table| self.owner.tell_of_waits_for_ids(*table));
     }
 
     pub(super) fn stop(&mut self) {

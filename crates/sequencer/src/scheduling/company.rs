@@ -1,0 +1,74 @@
+//! Whether a database has several writers, and whether its schema is being changed among them.
+//!
+//! A writer that takes itself to be alone goes by pages, and loses to whoever overlaps it. On a quiet site that happens
+//! to a few requests in a hundred, so company is remembered for minutes. See journal/few-busy-errors.md.
+
+use std::time::Instant;
+
+use super::tuning::{COMPANY_MEMORY, CONTENTION_MEMORY, SCHEMA_MEMORY};
+
+#[derive(Default)]
+pub struct Company {
+    /// When there was last reason to think that writers were about to overlap, and when two last did.
+    suspected: Option<Instant>,
+    overlap: Option<Instant>,
+    /// The last two processes to commit that are still connected, the later first.
+    committers: [Option<(u64, Instant)>; 2],
+    schema_change: Option<Instant>,
+}
+
+impl Company {
+    pub fn is_expected(&self, now: Instant) -> bool {
+        let known = self.overlap.max(self.committers[1].map(|(_, at)| at));
+        known.is_some_and(|at| now < at + COMPANY_MEMORY)
+            || self.suspected.is_some_and(|at| now < at + CONTENTION_MEMORY)
+    }
+
+    pub fn suspect(&mut self, now: Instant) {
+        self.suspected = Some(now);
+    }
+
+    pub fn note_overlap(&mut self, now: Instant) {
+        self.overlap = Some(now);
+    }
+
+    pub fn note_commit(&mut self, link: u64, now: Instant) {
+        if let Some(other) = self.committers[0].replace((link, now)).filter(|(other, _)| *other != link) {
+            self.committers[1] = Some(other);
+        }
+    }
+
+    /// Scripts that run one after the other are each alone.
+    pub fn forget(&mut self, link: u64) {
+        let mut others = self.committers.into_iter().flatten().filter(|(other, _)| *other != link);
+        self.committers = [others.next(), others.next()];
+    }
+
+    pub fn note_schema_change(&mut self, now: Instant) {
+        if self.overlap.is_some_and(|at| now < at + CONTENTION_MEMORY) {
+            self.schema_change = Some(now);
+        }
+    }
+
+    /// A migration has many steps.
+    pub fn expects_schema_change(&self, now: Instant) -> bool {
+        self.schema_change.is_some_and(|at| now < at + SCHEMA_MEMORY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn processes_that_never_overlap_are_company_for_as_long_as_both_are_there() {
+        let (mut company, now) = (Company::default(), Instant::now());
+        let later = now + COMPANY_MEMORY / 2;
+        [1, 1].into_iter().for_each(|link| company.note_commit(link, now));
+        assert!(!company.is_expected(now));
+        [2, 2].into_iter().for_each(|link| company.note_commit(link, now));
+        assert!(company.is_expected(later) && !company.is_expected(now + COMPANY_MEMORY));
+        company.forget(1);
+        assert!(!company.is_expected(later));
+    }
+}
