@@ -409,6 +409,7 @@ impl ClientSession {
         }
         // When to ask the busy handler for more time, unless that has run out.
         let is_eager = is_writer && wait.lets_others_run();
+        call.is_punctual = is_eager;
         let grace = if is_eager { self.quickest_answer.min(GRACE / 2) * 2 } else { GRACE };
         let mut allowed = is_writer.then_some(sent + grace);
         let (mut next_give_up, mut give_up_every, mut may_fail_over) = (sent, GIVE_UP_EVERY, false);

@@ -28,6 +28,8 @@ pub struct Call {
     pub read: Option<Box<transaction::Request>>,
     pub is_repeated: bool,
     pub repeat: Option<Box<Call>>,
+    /// Whether a wait must end on time, and not with a read's slice.
+    pub is_punctual: bool,
     id: u32,
     database: Option<DatabaseId>,
 }
@@ -63,6 +65,7 @@ impl Call {
             read,
             is_repeated,
             repeat,
+            is_punctual: false,
             id,
             database,
         };
@@ -75,7 +78,7 @@ impl Call {
 
     /// Waits for at most about `slice`, and only a moment in any case.
     pub fn wait(&mut self, slice: Duration) -> Progress {
-        match self.link.receive(self.id, Instant::now() + slice.min(SLICE - SLICE / 8)) {
+        match self.link.receive_by(self.id, Instant::now() + slice.min(SLICE - SLICE / 8), self.is_punctual) {
             Ok(Some(frame)) => Progress::Responded(frame.into()),
             Ok(None) => {
                 self.link.look_after(self.database, self.sent).map_or(Progress::Waiting, Progress::Suspect)

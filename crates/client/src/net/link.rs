@@ -213,7 +213,12 @@ impl Link {
 
     /// Waits for a response until `until`, or up to one read's slice longer.
     pub fn receive(&self, id: u32, until: Instant) -> Result<Option<Frame<Response>>, String> {
-        self.wait_for(id, until, |state| state.take(id))
+        self.receive_by(id, until, false)
+    }
+
+    /// The same. If it `is_punctual` it waits no longer, at the price of one more system call.
+    pub fn receive_by(&self, id: u32, until: Instant, is_punctual: bool) -> Result<Option<Frame<Response>>, String> {
+        self.wait_for(id, until, is_punctual, |state| state.take(id))
     }
 
     /// Has another thread read the socket until a response has come, which is left for its caller. That may be busy for a
@@ -228,7 +233,7 @@ impl Link {
         // Without the thread, the caller reads it when it wants it.
         _ = background::spawn(move || {
             let own = link.expect();
-            _ = link.wait_for(own, Instant::now() + RECONNECT_AFTER, |it| {
+            _ = link.wait_for(own, Instant::now() + RECONNECT_AFTER, false, |it| {
                 (!it.awaited.contains(&id)).then_some(())
             });
             link.forget(own);
@@ -241,6 +246,7 @@ impl Link {
         &self,
         id: u32,
         until: Instant,
+        is_punctual: bool,
         found: impl Fn(&mut State) -> Option<T>,
     ) -> Result<Option<T>, String> {
         let mut state = lock(&self.state);
@@ -257,6 +263,11 @@ impl Link {
             }
             if let Some(decoder) = state.decoder.take() {
                 drop(state);
+                if is_punctual && !self.wire.fills_within(left) {
+                    state = lock(&self.state);
+                    state.decoder = Some(decoder);
+                    continue;
+                }
                 state = self.read(decoder);
             } else {
                 state.calls.entry(id).or_default().sleeper = Some(thread::current());

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use pagefold_access::tls::Session;
 use pagefold_protocol::frame::{self, Decoder};
 use pagefold_protocol::{Request, Token};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 
@@ -84,6 +85,12 @@ impl Wire {
         while start.elapsed() < limit && self.is_empty() {
             std::thread::yield_now();
         }
+    }
+
+    /// Sleeps until a read would not block, or for `limit`. Says whether it is the first.
+    pub fn fills_within(&self, limit: Duration) -> bool {
+        let (Ok(socket), Ok(limit)) = (self.socket.get(), limit.try_into()) else { return true };
+        !matches!(poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&limit)), Ok(0) | Err(Errno::INTR))
     }
 
     /// Whether there is nothing to read.

@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::tree::{BTree, ColumnSet, KeyRange};
 use pagefold_format::{PageNo, PageSet, Version};
-use pagefold_protocol::rows::{Counter, IdRequest, LockMode, MOST_COUNTERS};
+use pagefold_protocol::rows::{AllocationKind, Counter, IdRequest, LockMode, MOST_COUNTERS};
 use pagefold_validator::RangeLock;
 
 use super::lock_table::{Lock, Obstacles, Resource};
 use super::rowid_allocations::Obstacle;
 use super::tuning::LONG_HEAD_START;
-use super::tuning::ids::{LONGEST_VACANCY, SHORTEST_VACANCY, VACANCY_TRANSACTIONS};
+use super::tuning::ids::{CROWD, LONGEST_VACANCY, SHORTEST_VACANCY, VACANCY_TRANSACTIONS};
 use super::writer::{Place, State, Wait, Writer};
 use super::{Scheduler, WriterId};
 
@@ -70,13 +70,23 @@ impl Scheduler {
             }
             let earlier =
                 earlier.and_then(|it| if let Obstacle::Writer(other) = it { Some(other) } else { None });
-            let holders = earlier.into_iter().chain(self.allocations.holder_in_the_way(id, table));
+            let is_risky = request.kind == AllocationKind::InOrder
+                && self.writers.len() >= CROWD
+                && self.allocations.is_unproven(table);
+            let holders = earlier.into_iter().chain(self.allocations.holder_in_the_way(id, table, is_risky));
             obstacles.holders.extend(holders.map(|other| (other, &locks[0])));
         }
         if obstacles.waiter.is_none() && !obstacles.holders.is_empty() {
             self.allocations.watch(id, table);
         }
         let is_granted = self.grant_or_queue(id, &locks, rank, obstacles, now).is_none();
+        // Its rows serve nobody while it stands in a long line, and whoever has ids and wants one of them makes it lose.
+        if let Some((other, _)) = self.awaited_by(id).filter(|_| !is_granted && !has_ids)
+            && self.allocations.takes_turns(other, queue)
+            && let Some(writer) = self.writers.get_mut(&id)
+        {
+            writer.was_jammed |= writer.is_behind_waiter && writer.has_locked_reads;
+        }
         if is_granted {
             self.locks.release(id, Resource::NextId(queue));
             self.wake_followers(id, |wait| was_queued && matches!(wait, Wait::RowidAllocation(_)), now);

@@ -115,9 +115,11 @@ pub mod ids {
     /// Each time that it stays vacant, this many times more of them do.
     pub const CASUALTY_GROWTH: usize = 4;
 
-    /// How many may hold a table's ids before any has committed. Each commit adds one, until a holder is dropped.
-    pub const UNPROVEN_WINDOW: usize = 2;
-    /// How many are thought to be of use at first.
+    /// Until a table has had so many commits, its exact ids go to one holder at a time if there are `CROWD` writers. A new
+    /// process can only guess how many it will take, and all behind it lose if that is wrong.
+    pub const PROVING_COMMITS: u64 = 6;
+    pub const CROWD: usize = 4;
+    /// How many may hold a table's ids at first.
     pub const FIRST_WINDOW: usize = 32;
     /// A window stops growing at this many times the length of its line.
     pub const WINDOW_HEADROOM: usize = 4;

@@ -6,7 +6,8 @@ use pagefold_protocol::rows::{AllocationKind, IdRequest};
 use crate::WriterId;
 use crate::scheduling::frequency::Frequency;
 use crate::scheduling::tuning::ids::{
-    BLOCK_MEMORY, FIRST_BLOCK, FIRST_BLOCKS, LARGEST_USUAL_BLOCK, RELEASES_BEFORE_DISTRUST, WRONG_COUNTS,
+    BLOCK_MEMORY, FIRST_BLOCK, FIRST_BLOCKS, LARGEST_USUAL_BLOCK, PROVING_COMMITS, RELEASES_BEFORE_DISTRUST,
+    WRONG_COUNTS,
 };
 
 /// A client chooses these.
@@ -40,6 +41,10 @@ impl Counts {
                 self.believes(writer).then_some(count)
             }
         }
+    }
+
+    pub fn is_unproven(&self) -> bool {
+        self.commits < PROVING_COMMITS
     }
 
     fn believes(&self, writer: WriterId) -> bool {

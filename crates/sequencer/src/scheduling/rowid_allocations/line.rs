@@ -93,11 +93,20 @@ impl Line {
         self.slots.range(..self.place_of(writer).unwrap_or(0)).rev().map(Slot::writer)
     }
 
+    /// The nearest holder behind a writer.
+    pub fn next_after(&self, writer: WriterId) -> Option<WriterId> {
+        self.slots.range(self.place_of(writer)? + 1..).find_map(Slot::writer)
+    }
+
     /// What keeps a holder from being first. This looks past vacancies, which would otherwise hide a deadlock.
     pub fn obstacle_to(&self, writer: WriterId) -> Option<Obstacle> {
         let mut ahead = self.ahead_of(writer).peekable();
         ahead.peek()?;
         Some(ahead.flatten().next().map_or(Obstacle::ReleasedAllocation, Obstacle::Writer))
+    }
+
+    pub fn last_holder(&self) -> Option<WriterId> {
+        self.slots.iter().rev().find_map(Slot::writer)
     }
 
     pub fn holder_without_limit(&self) -> Option<WriterId> {
@@ -107,6 +116,10 @@ impl Line {
     /// Whether its last holder had no limit, so that nobody could be beside it.
     pub fn is_one_at_a_time(&self) -> bool {
         self.was_last_unlimited
+    }
+
+    pub fn is_unproven(&self) -> bool {
+        self.counts.is_unproven()
     }
 
     pub fn first_holder_if_full(&self) -> Option<WriterId> {

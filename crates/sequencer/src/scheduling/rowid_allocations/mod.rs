@@ -9,9 +9,10 @@ mod counts;
 mod line;
 mod window;
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
 
@@ -112,7 +113,24 @@ impl RowidAllocations {
                     && it.tables.iter().any(|table| self.is_entangled(*table))
                     && !is_committing(**other)
             });
-        rivals.max_by_key(|(_, it)| it.arrival).map(|(other, _)| Obstacle::Writer(*other))
+        let mut rivals = Vec::from_iter(rivals.map(|(other, it)| (it.arrival, *other)));
+        rivals.sort_unstable_by_key(|(arrival, _)| Reverse(*arrival));
+        // One that came earlier, but stands behind it in some line, can't commit first whatever it takes.
+        let followers = if rivals.is_empty() { HashSet::default() } else { self.followers_of(writer) };
+        rivals
+            .into_iter()
+            .find(|(_, other)| !followers.contains(other))
+            .map(|(_, other)| Obstacle::Writer(other))
+    }
+
+    /// All who must commit after a writer: those behind it in its lines, those behind them in theirs, and so on.
+    fn followers_of(&self, writer: WriterId) -> HashSet<WriterId> {
+        let (mut followers, mut unvisited) = (HashSet::default(), vec![writer]);
+        while let Some(leader) = unvisited.pop() {
+            let next = self.lines_of(leader).filter_map(|line| line.next_after(leader));
+            unvisited.extend(next.filter(|other| followers.insert(*other)));
+        }
+        followers
     }
 
     /// Whether a writer would be given an allocation that others are waiting to see taken.
@@ -128,17 +146,39 @@ impl RowidAllocations {
     /// The holder that a writer has to wait for, if a table's line has no room for it.
     ///
     /// Only a writer's first allocation waits for the window. After that, others wait with it.
-    pub fn holder_in_the_way(&mut self, writer: WriterId, table: PageNo) -> Option<WriterId> {
+    pub fn holder_in_the_way(
+        &mut self,
+        writer: WriterId,
+        table: PageNo,
+        must_be_alone: bool,
+    ) -> Option<WriterId> {
         let line = self.lines.get_mut(&table)?;
         let is_first = !self.writers.contains_key(&writer);
-        line.holder_without_limit().or_else(|| line.first_holder_if_full().filter(|_| is_first))
+        let last = line.last_holder().filter(|_| must_be_alone);
+        last.or(line.holder_without_limit()).or_else(|| line.first_holder_if_full().filter(|_| is_first))
     }
 
     /// A writer has waited for a table's ids.
     pub fn note_wait(&mut self, table: PageNo, time: Duration) {
-        if self.lines.get(&table).is_some_and(Line::is_one_at_a_time) {
+        if self.is_one_at_a_time(table) {
             self.waited = (self.waited.0 + time, Some(table));
         }
+    }
+
+    /// Whether a table's holders take turns.
+    pub fn is_one_at_a_time(&self, table: PageNo) -> bool {
+        self.lines.get(&table).is_some_and(Line::is_one_at_a_time)
+    }
+
+    /// Whether those of any table that it holds do, or of one that shares this queue.
+    pub fn takes_turns(&self, holder: WriterId, queue: PageNo) -> bool {
+        let sharing = self.entangled_tables().filter(|_| self.is_entangled(queue));
+        self.tables_of(holder).chain(sharing).chain([queue]).any(|table| self.is_one_at_a_time(table))
+    }
+
+    /// Whether a table's writers have yet to show that they take as many ids as they foretell.
+    pub fn is_unproven(&self, table: PageNo) -> bool {
+        self.lines.get(&table).is_none_or(Line::is_unproven)
     }
 
     /// Once, a table in which writers have taken turns for long.

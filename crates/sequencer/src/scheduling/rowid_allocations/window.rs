@@ -4,7 +4,7 @@
 //! hand can lose. So a line is kept no longer than is useful, and no longer than its table can afford to lose.
 
 use crate::scheduling::tuning::ids::{
-    COMMITS_FOR_EACH_DROP, FIRST_WINDOW, HELD_UP_HOLDERS, NARROWED_WINDOW, UNPROVEN_WINDOW, WINDOW_HEADROOM,
+    COMMITS_FOR_EACH_DROP, FIRST_WINDOW, HELD_UP_HOLDERS, NARROWED_WINDOW, WINDOW_HEADROOM,
 };
 
 pub struct Window {
@@ -18,7 +18,7 @@ pub struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { useful: FIRST_WINDOW, credit: UNPROVEN_WINDOW * COMMITS_FOR_EACH_DROP, has_dropped: false }
+        Self { useful: FIRST_WINDOW, credit: FIRST_WINDOW * COMMITS_FOR_EACH_DROP, has_dropped: false }
     }
 }
 
