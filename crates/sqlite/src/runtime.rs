@@ -2,7 +2,7 @@
 //!
 //! A program that is taken for one of them by mistake only waits for the lock, or has to roll back as the manual says.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, c_char};
 use std::sync::OnceLock;
 
 use pagefold_callbacks::OwnBegin;
@@ -16,7 +16,8 @@ pub enum Habit {
     HidesFailedCommit,
     /// TypeORM and PHP's PDO believe that they are in the transaction until a `ROLLBACK` has succeeded.
     NeedsLateRollback,
-    /// PDO's `beginTransaction` moreover throws until then, and Laravel sends no `ROLLBACK` after a failed `COMMIT`.
+    /// PDO's `beginTransaction` moreover throws until then, and Laravel sends no `ROLLBACK` after a failed `COMMIT`. That
+    /// stops a worker for good. Under a web server it costs one request, since PHP then rolls back.
     NeverBeginsAgain,
     /// Python's `sqlite3` sends such a one by itself. So may its application.
     MayBeginByItself(OwnBegin),
@@ -33,7 +34,7 @@ impl Habit {
         match begin {
             b"BEGIN;" if is_node() => Self::HidesFailedCommit,
             b"BEGIN TRANSACTION" if is_node() => Self::NeedsLateRollback,
-            b"BEGIN" if is_php() => Self::NeverBeginsAgain,
+            b"BEGIN" if is_php() && !ends_with_request() => Self::NeverBeginsAgain,
             _ if is_php() => Self::NeedsLateRollback,
             // Both that function and `autocommit=False` came with Python 3.12.
             b"BEGIN" if has_symbol(&HAS_AUTOCOMMIT_OPTION, c"PyErr_GetRaisedException") => {
@@ -69,5 +70,18 @@ fn has_symbol(known: &OnceLock<bool>, name: &CStr) -> bool {
         // SAFETY: the name is a C string, and the symbol is not used.
         let answer = unsafe { !libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).is_null() };
         *known.get_or_init(|| answer)
+    })
+}
+
+/// Whether this PHP serves requests, and ends each one's transaction with it.
+#[allow(unsafe_code)]
+fn ends_with_request() -> bool {
+    // SAFETY: PHP's `sapi_module` begins with a pointer to its name, which is a C string for the life of the process.
+    let name = unsafe {
+        let name = libc::dlsym(libc::RTLD_DEFAULT, c"sapi_module".as_ptr()).cast::<*const c_char>().as_ref();
+        name.filter(|name| !name.is_null()).map(|name| CStr::from_ptr(*name))
+    };
+    name.is_some_and(|name| {
+        [c"fpm-fcgi", c"cgi-fcgi", c"apache2handler", c"litespeed", c"cli-server"].contains(&name)
     })
 }

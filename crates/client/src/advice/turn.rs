@@ -65,6 +65,10 @@ pub struct Turn {
     is_tentative: bool,
     /// Where it does all the same.
     pub caution: Caution,
+    /// Whether it has waited with the writers of pages for that reason.
+    pub is_in_turn_unsure: bool,
+    /// The queries that it has started since, as far as they are followed.
+    pub later_queries: Vec<u64>,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
     pub is_large: bool,
@@ -150,7 +154,9 @@ impl Turn {
     pub fn needs_admission(&mut self, number: PageNo) -> bool {
         let is_first = self.class.is_none();
         self.class.get_or_insert(number);
-        self.is_tentative &= !(self.caution.with_pages && self.is_listed_as_crowded(number));
+        if self.is_tentative && self.caution.with_pages && self.is_listed_as_crowded(number) {
+            (self.is_tentative, self.is_in_turn_unsure) = (false, true);
+        }
         is_first && self.is_crowded(number, false)
     }
 

@@ -14,7 +14,7 @@ pub const SCHEMA_MEMORY: Duration = Duration::from_secs(5);
 /// The database counts as contended for this long after it has got a new owner.
 pub const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
 /// Or after two processes have begun transactions that may write, within this time of each other.
-pub const AT_ONCE: Duration = Duration::from_millis(2);
+pub const AT_ONCE: Duration = Duration::from_millis(250);
 /// A page that has not been written for this long is unlikely to be written in the next moment.
 pub const RECENT: Duration = Duration::from_millis(500);
 /// The head start in a line for each loss, and for holding a page that others may be waiting for.
@@ -127,6 +127,9 @@ pub mod ids {
     pub const HELD_UP_HOLDERS: usize = 2;
     /// It is halved, down to this, when a holder commits who has waited overlong and has a line behind it for a row.
     pub const NARROWED_WINDOW: usize = 8;
+    /// It is halved down to this when a holder commits who has had to take turns in another table. A longer line would gain
+    /// nothing, and all of it could lose.
+    pub const WINDOW_BEFORE_TURNS: usize = 2;
     /// It shrinks by one for each holder that is dropped, and takes this many commits to grow again.
     pub const COMMITS_FOR_EACH_DROP: usize = 64;
 

@@ -213,6 +213,11 @@ impl Database {
             self.may_have_asked_version |= event == Event::NestedStart || statement.looks_like_a_modules();
             self.is_version_watched |= !statement.looks_like_a_modules();
         }
+        if event == Event::Start && self.connection.is_in_turn_unsure() && !statement.looks_like_a_modules() {
+            let fingerprint = pagefold_callbacks::sql::fingerprint(statement.sql().unwrap_or_default());
+            self.connection
+                .note_unsure_statement(fingerprint, statement.writes() || self.machine.is_writing());
+        }
         self.backoff.hear(event, statement);
         self.costs.hear(event, statement, &mut self.connection);
         self.watch_for_sequences(event, statement);

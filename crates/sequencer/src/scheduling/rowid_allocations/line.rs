@@ -218,8 +218,8 @@ impl Line {
         self.window.note_commit(self.slots.len(), is_too_long);
     }
 
-    pub fn shorten(&mut self) {
-        self.window.halve();
+    pub fn shorten(&mut self, least: usize) {
+        self.window.halve(least);
     }
 
     pub fn release(&mut self, writer: WriterId, commit: Option<Version>, now: Instant, news: &mut News) {

@@ -19,7 +19,7 @@ use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
 use self::line::{Line, News};
 use super::WriterId;
 use super::frequency::Frequency;
-use super::tuning::ids::{DEADLOCKS, LONG_WAITS};
+use super::tuning::ids::{DEADLOCKS, LONG_WAITS, NARROWED_WINDOW, WINDOW_BEFORE_TURNS};
 
 /// A client chooses these.
 const MOST_TABLES: usize = 4096;
@@ -270,6 +270,12 @@ impl RowidAllocations {
         for (table, max_rowid) in max_rowids {
             self.lines.entry(*table).and_modify(|line| line.note_commit(writer, *max_rowid, &is_held_up));
         }
+        if max_rowids.iter().any(|(table, _)| self.is_one_at_a_time(*table)) {
+            for (table, _) in max_rowids {
+                let line = self.lines.get_mut(table).filter(|line| !line.is_one_at_a_time());
+                line.into_iter().for_each(|line| line.shorten(WINDOW_BEFORE_TURNS));
+            }
+        }
         if max_rowids.iter().any(|(table, _)| self.entangled.iter().any(|(other, _)| other == table)) {
             self.entangled.iter_mut().for_each(|(_, deadlocks)| deadlocks.note_occasion());
             self.entangled.retain(|(_, deadlocks)| !deadlocks.is_forgotten());
@@ -279,7 +285,7 @@ impl RowidAllocations {
     /// Narrows the windows of the tables in which a writer has an allocation.
     pub fn shorten_lines_of(&mut self, writer: WriterId) {
         for table in self.writers.get(&writer).into_iter().flat_map(|it| &it.tables) {
-            self.lines.entry(*table).and_modify(Line::shorten);
+            self.lines.entry(*table).and_modify(|line| line.shorten(NARROWED_WINDOW));
         }
     }
 

@@ -3,9 +3,7 @@
 //! A writer that waits for its first id can't lose by that, and is at hand to fill a vacancy. One that waits with an id in
 //! hand can lose. So a line is kept no longer than is useful, and no longer than its table can afford to lose.
 
-use crate::scheduling::tuning::ids::{
-    COMMITS_FOR_EACH_DROP, FIRST_WINDOW, HELD_UP_HOLDERS, NARROWED_WINDOW, WINDOW_HEADROOM,
-};
+use crate::scheduling::tuning::ids::{COMMITS_FOR_EACH_DROP, FIRST_WINDOW, HELD_UP_HOLDERS, WINDOW_HEADROOM};
 
 pub struct Window {
     /// It falls while holders only queue for something else, and otherwise rises.
@@ -39,9 +37,9 @@ impl Window {
         }
     }
 
-    /// The line has kept others too long from a row that one of its holders has locked.
-    pub fn halve(&mut self) {
-        self.useful = (self.useful / 2).max(NARROWED_WINDOW).min(self.useful);
+    /// The line is much longer than is of use.
+    pub fn halve(&mut self, least: usize) {
+        self.useful = (self.useful / 2).max(least).min(self.useful);
     }
 
     /// A holder's ids have turned out to be wrong.
