@@ -5,7 +5,8 @@ DATABASES = {
     alias: {"ENGINE": os.environ["ENGINE"], "NAME": name, "TEST": {"NAME": f"test_{name}"}}
     for alias, name in names.items()
 }
-SILENCED_SYSTEM_CHECKS = ["pagefold.W001"]
+for database in DATABASES.values():
+    database["OPTIONS"] = {"ids": "exact"} if "pagefold" in database["ENGINE"] else {}
 SECRET_KEY = "for tests"
 PASSWORD_HASHERS = ["django.contrib.auth.hashers.MD5PasswordHasher"]
 DEFAULT_AUTO_FIELD = "django.db.models.AutoField"

@@ -191,3 +191,22 @@ fn a_try_that_goes_at_once_gets_no_new_busy_timeout() {
     let waited = locked.try_recv().unwrap().elapsed();
     assert!(waited < timeout, "it waited another {waited:?}");
 }
+
+/// In Ruby no other thread runs until then, not even the one that is waited for.
+#[test]
+fn a_handler_that_does_its_own_sleeping_is_called_without_the_usual_delay() {
+    static FIRST_CALL: std::sync::Mutex<Option<Instant>> = std::sync::Mutex::new(None);
+    let (_pagefold, _holder, mut db) = held_up();
+    let handler = |call| {
+        FIRST_CALL.lock().unwrap().get_or_insert_with(Instant::now);
+        call < 2
+    };
+    db.busy_handler(Some(handler)).unwrap();
+    db.run("BEGIN; SELECT * FROM t WHERE a = 1; COMMIT");
+    let is_prompt = |_| {
+        let asked = Instant::now();
+        assert_eq!(code(db.execute_batch("BEGIN IMMEDIATE")), SQLITE_BUSY);
+        FIRST_CALL.lock().unwrap().take().unwrap() < asked + Duration::from_millis(40)
+    };
+    assert!((0..1000).any(is_prompt));
+}

@@ -97,6 +97,7 @@ def concurrent(
     """Decorates a view, or any other function, to be called through `transaction`. `ATOMIC_REQUESTS` leaves such a view alone."""
     if function is None:
         return functools.partial(concurrent, using=using, timeout=timeout, repeatable=repeatable)
+    _users.listen_to_saves()
 
     @functools.wraps(function)
     def decorated(*arguments: _P.args, **options: _P.kwargs) -> _T:

@@ -32,12 +32,15 @@ def _note_saved(instance: Model, update_fields: Collection[str] | None = None, *
         vars(instance._state)[_LOADED] = {name: loaded[name] for name in unsaved if name in loaded}
 
 
+def listen_to_saves() -> None:
+    post_save.connect(_note_saved)
+
+
 @receiver(class_prepared)
 def _listen_if_user(sender: type[Model], **_: object) -> None:
     """A listener for all models would make each take half as long again to load."""
     if hasattr(sender, "USERNAME_FIELD"):
         post_init.connect(_note_loaded, sender)
-        post_save.connect(_note_saved, sender)
 
 
 for _models in list(apps.all_models.values()):

@@ -71,6 +71,7 @@ impl Scheduler {
             let earlier =
                 earlier.and_then(|it| if let Obstacle::Writer(other) = it { Some(other) } else { None });
             let is_risky = request.kind == AllocationKind::InOrder
+                && has_ids
                 && self.writers.len() >= CROWD
                 && self.allocations.is_unproven(table);
             let holders = earlier.into_iter().chain(self.allocations.holder_in_the_way(id, table, is_risky));

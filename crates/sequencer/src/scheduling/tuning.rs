@@ -115,10 +115,10 @@ pub mod ids {
     /// Each time that it stays vacant, this many times more of them do.
     pub const CASUALTY_GROWTH: usize = 4;
 
-    /// Until a table has had so many commits, its exact ids go to one holder at a time if there are `CROWD` writers. A new
-    /// process can only guess how many it will take, and all behind it lose if that is wrong.
+    /// Until a table has had so many commits, those who come to it with other ids go one at a time, if there are `CROWD` writers.
+    /// A new process can only guess how many children it will add, and all behind it lose if that is wrong.
     pub const PROVING_COMMITS: u64 = 6;
-    pub const CROWD: usize = 4;
+    pub const CROWD: usize = 8;
     /// How many may hold a table's ids at first.
     pub const FIRST_WINDOW: usize = 32;
     /// A window stops growing at this many times the length of its line.
@@ -187,7 +187,7 @@ pub mod tree_locks {
     pub const LOSSES: Threshold = Threshold { once_in: 48, memory: 1024 };
     /// If so many of its commits in a row have written one page, each deadlock counts as several such losses.
     pub const COMMITS_IN_SINGLE_FILE: u32 = 3;
-    pub const WEIGHT_OF_DEADLOCK: usize = 4;
+    pub const WEIGHT_OF_DEADLOCK: usize = 12;
     /// Any of its transactions takes them once it has lost this many attempts in a row.
     pub const LOSSES_BEFORE_TREES: u8 = 2;
     /// They are on the trees in which one of this many of its last attempts has asked for a leaf.

@@ -48,6 +48,17 @@ struct Slot {
     count: Option<u32>,
     /// How many ids its holder has said that it will take, whether or not it was believed.
     foretold: Option<u32>,
+    /// While it is vacant, the set that it is in.
+    set: Option<VacancySet>,
+}
+
+/// Vacancies that one writer has left in several tables. Whoever takes the first gets the others too. Were they to go to
+/// different writers, each would be ahead of the other somewhere, and all behind them would lose.
+#[derive(Clone, Copy)]
+pub struct VacancySet {
+    pub number: u64,
+    /// Whether this is the one that anybody may take.
+    pub is_open: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,17 +143,35 @@ impl Line {
         }
     }
 
+    /// The number of the set that a vacancy is in.
+    pub fn set_at(&self, place: usize) -> Option<u64> {
+        self.slots[place].set.map(|set| set.number)
+    }
+
+    /// Lets anybody take what is left of a set.
+    pub fn open(&mut self, number: u64, news: &mut News) {
+        if self.slots.iter_mut().filter_map(|slot| slot.set.take_if(|set| set.number == number)).count() > 0 {
+            news.nudged.append(&mut self.watchers);
+        }
+    }
+
     /// The first vacancy that suits a request, and that has nobody behind it whom its writer `must_follow`.
     pub fn vacancy_for(
         &self,
         writer: WriterId,
         request: &IdRequest,
+        own_set: Option<u64>,
         must_follow: impl Fn(WriterId) -> bool,
     ) -> Option<usize> {
         let count =
             self.counts.to_grant(writer, request).filter(|_| request.kind == AllocationKind::InOrder)?;
-        let place =
-            self.slots.iter().position(|slot| slot.writer().is_none() && slot.count == Some(count))?;
+        let fits = |slot: &Slot| slot.writer().is_none() && slot.count == Some(count);
+        let own = self
+            .slots
+            .iter()
+            .position(|it| fits(it) && it.set.is_some_and(|set| Some(set.number) == own_set));
+        let place = own
+            .or_else(|| self.slots.iter().position(|it| fits(it) && it.set.is_none_or(|set| set.is_open)))?;
         (!self.slots.range(place..).filter_map(Slot::writer).any(must_follow)).then_some(place)
     }
 }
@@ -160,7 +189,7 @@ impl Line {
     ) -> Option<usize> {
         let holder = Holder::Writer(writer);
         if let Some(place) = vacancy {
-            self.slots[place].holder = holder;
+            (self.slots[place].holder, self.slots[place].set) = (holder, None);
             self.nudge_from(place + 1, news);
             return Some(place);
         }
@@ -172,7 +201,7 @@ impl Line {
         let must_be_first = request.kind == AllocationKind::Certain
             || is_exact && self.slots.back().is_some_and(|last| !last.is_exact);
         let max_rowid = (!must_be_first).then_some(max_rowid);
-        self.slots.push_back(Slot { holder, is_exact, max_rowid, count: None, foretold: None });
+        self.slots.push_back(Slot { holder, is_exact, max_rowid, count: None, foretold: None, set: None });
         Some(self.len() - 1)
     }
 
@@ -222,15 +251,26 @@ impl Line {
         self.window.halve(least);
     }
 
-    pub fn release(&mut self, writer: WriterId, commit: Option<Version>, now: Instant, news: &mut News) {
+    /// Says whether that has left a vacancy on which others count. It is then put in the `set`.
+    pub fn release(
+        &mut self,
+        writer: WriterId,
+        commit: Option<Version>,
+        set: VacancySet,
+        now: Instant,
+        news: &mut News,
+    ) -> bool {
         self.last_commit = commit.unwrap_or(self.last_commit);
-        let Some(place) = self.place_of(writer) else { return };
+        let Some(place) = self.place_of(writer) else { return false };
         (self.slots[place].holder, self.slots[place].foretold) = (Holder::VacantSince(now), None);
-        if commit.is_none() && self.slots.range(place..).any(Slot::counts_on_others) {
+        let is_counted_on = commit.is_none() && self.slots.range(place..).any(Slot::counts_on_others);
+        if is_counted_on {
             self.counts.note_release(writer);
+            self.slots[place].set = Some(set);
         }
         self.close_up(news);
         self.nudge_from(place, news);
+        is_counted_on
     }
 
     /// Takes its table's maximum rowid. Those whose ids that proves wrong are dropped.

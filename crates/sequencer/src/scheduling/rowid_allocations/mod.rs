@@ -16,7 +16,7 @@ use foldhash::{HashMap, HashSet};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
 
-use self::line::{Line, News};
+use self::line::{Line, News, VacancySet};
 use super::WriterId;
 use super::frequency::Frequency;
 use super::tuning::ids::{DEADLOCKS, LONG_WAITS, NARROWED_WINDOW, WINDOW_BEFORE_TURNS};
@@ -47,6 +47,8 @@ struct Holdings {
     arrival: u64,
     /// A table in which its ids have turned out to be wrong.
     dropped_from: Option<PageNo>,
+    /// The number of a set of vacancies whose first it has taken.
+    set: Option<u64>,
 }
 
 /// What a writer has to wait for.
@@ -140,7 +142,8 @@ impl RowidAllocations {
 
     fn vacancy_for(&self, writer: WriterId, request: &IdRequest) -> Option<usize> {
         let line = self.lines.get(&request.counter.table)?;
-        line.vacancy_for(writer, request, |other| self.is_ahead(other, writer))
+        let own_set = self.writers.get(&writer).and_then(|it| it.set);
+        line.vacancy_for(writer, request, own_set, |other| self.is_ahead(other, writer))
     }
 
     /// The holder that a writer has to wait for, if a table's line has no room for it.
@@ -222,13 +225,16 @@ impl RowidAllocations {
         // The line may have been started by a statement that was planned before a change of the schema.
         line.counter.clone_from(&request.counter);
         let held = line.place_of(writer);
+        let taken_set = vacancy.filter(|_| held.is_none()).and_then(|place| line.set_at(place));
         let Some(place) = held.or_else(|| line.join(writer, request, vacancy, max_rowid, &mut self.news))
         else {
             return Ok(None);
         };
         self.last_arrival += 1;
-        let first = Holdings { tables: Vec::new(), arrival: self.last_arrival, dropped_from: None };
-        let Holdings { tables, .. } = self.writers.entry(writer).or_insert(first);
+        let first =
+            Holdings { tables: Vec::new(), arrival: self.last_arrival, dropped_from: None, set: None };
+        let Holdings { tables, set, .. } = self.writers.entry(writer).or_insert(first);
+        *set = set.or(taken_set);
         if !tables.contains(&table) {
             tables.push(table);
         }
@@ -291,8 +297,16 @@ impl RowidAllocations {
 
     /// Takes a writer's allocations back. If it has committed, [`RowidAllocations::settle`] then says which it used.
     pub fn release(&mut self, writer: WriterId, commit: Option<Version>, now: Instant) {
-        for table in self.writers.remove(&writer).into_iter().flat_map(|it| it.tables) {
-            self.lines.entry(table).and_modify(|line| line.release(writer, commit, now, &mut self.news));
+        let Some(Holdings { tables, arrival, set: taken_set, .. }) = self.writers.remove(&writer) else {
+            return;
+        };
+        let mut set = VacancySet { number: taken_set.unwrap_or(arrival), is_open: true };
+        for table in tables {
+            let line = self.lines.get_mut(&table);
+            set.is_open &= !line.is_some_and(|line| line.release(writer, commit, set, now, &mut self.news));
+        }
+        if taken_set.is_some() && set.is_open {
+            self.lines.values_mut().for_each(|line| line.open(set.number, &mut self.news));
         }
     }
 

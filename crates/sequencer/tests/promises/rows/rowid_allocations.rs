@@ -204,3 +204,45 @@ fn a_change_of_the_schema_forgets_what_was_kept_by_root_page() {
     db.flush();
     assert_eq!([db.outcome(3), db.allocation(2, EVENTS, Loose, Some(1))], [After(0); 2]);
 }
+
+#[test]
+fn the_ids_that_one_writer_gives_back_in_two_tables_go_to_one_other() {
+    let mut db = line_of(2);
+    assert_eq!([1, 2].map(|writer| db.allocation(writer, ITEMS, InOrder, Some(1))), [After(0), After(1)]);
+    db.roll_back(1);
+    assert_eq!(db.allocation(3, ITEMS, InOrder, Some(1)), After(2));
+    assert_eq!([ORDERS, ITEMS].map(|table| db.allocation(4, table, InOrder, Some(1))), [After(0); 2]);
+    assert_eq!(db.commit(2, both(insert(ORDERS, 1), insert(ITEMS, 1))), Waiting);
+    assert_eq!(db.commit(4, both(insert(ORDERS, 0), insert(ITEMS, 0))), Committed);
+    assert_eq!(db.outcome(2), Committed);
+}
+
+#[test]
+fn in_a_crowd_nobody_counts_on_a_first_guess_of_how_many_children_another_adds() {
+    let mut db = line_of(8);
+    assert_eq!([1, 2].map(|writer| db.allocation(writer, ITEMS, InOrder, Some(1))), [After(0), Waiting]);
+    assert_eq!(db.allocation(1, ITEMS, InOrder, None), After(0));
+    let mut rows = both(insert(ORDERS, 0), insert(ITEMS, 0));
+    rows.changes.push(change(ITEMS, Action::Insert, 2, 0));
+    assert_eq!(db.commit(1, rows), Committed);
+    assert_eq!(db.outcome(2), After(2));
+}
+
+#[test]
+fn long_waits_for_a_tables_ids_are_told_once() {
+    let mut db = Database::with(1..=12);
+    (1..=12).for_each(|writer| _ = db.allocation(writer, ORDERS, InOrder, None));
+    assert_eq!(db.sequencer.take_awaited_ids(), None);
+    db.pass(40 * LEASE);
+    (1..=12).for_each(|writer| db.roll_back(writer));
+    assert_eq!([(); 2].map(|()| db.sequencer.take_awaited_ids()), [Some(ORDERS), None]);
+}
+
+#[test]
+fn writers_that_have_overlapped_are_expected_for_minutes() {
+    let db = Database::with(1..=2);
+    assert_eq!(
+        [1, 60].map(|minutes| db.sequencer.is_contended(db.now + Duration::from_secs(60 * minutes))),
+        [true, false]
+    );
+}
