@@ -217,7 +217,12 @@ impl Link {
     }
 
     /// The same. If it `is_punctual` it waits no longer, at the price of one more system call.
-    pub fn receive_by(&self, id: u32, until: Instant, is_punctual: bool) -> Result<Option<Frame<Response>>, String> {
+    pub fn receive_by(
+        &self,
+        id: u32,
+        until: Instant,
+        is_punctual: bool,
+    ) -> Result<Option<Frame<Response>>, String> {
         self.wait_for(id, until, is_punctual, |state| state.take(id))
     }
 
