@@ -104,7 +104,7 @@ pub mod ids {
     use super::{Duration, Threshold};
 
     /// A table's exact allocations have no limit, if this many commits take another number of ids than they foretold.
-    pub const WRONG_COUNTS: Threshold = Threshold { once_in: 128, memory: 512 };
+    pub const WRONG_COUNTS: Threshold = Threshold { once_in: 32, memory: 128 };
     /// Nor have those of a process that has given back this many in a row.
     pub const RELEASES_BEFORE_DISTRUST: u8 = 2;
 

@@ -89,7 +89,8 @@ impl Counts {
 
     /// One wrong count is no pattern, unless the table has had hardly any right ones.
     fn note_wrong_count(&mut self) {
-        for _ in 0..=u8::from(self.commits < FIRST_BLOCKS) {
+        self.wrong_counts.note_event(WRONG_COUNTS);
+        if self.commits < FIRST_BLOCKS && !self.wrong_counts.exceeds(WRONG_COUNTS) {
             self.wrong_counts.note_event(WRONG_COUNTS);
         }
     }

@@ -1,0 +1,42 @@
+# Ids for each table
+
+## The problem
+
+A Django shop with exact ids made 55 to 65 orders a second, a sixth of PostgreSQL's rate. An order has a varying number of items, so the next writer can't be told its ids until this one
+has committed. The application's own code then runs one transaction at a time, and a local file makes only 175 a second that way. Loose ids are fast, but were for the whole database, and
+most shops have one table that is numbered for people. That table takes one id in each transaction, which can be foretold.
+
+## Where the list lives
+
+| option | why not |
+| --- | --- |
+| In the schema, as a comment or a table | Frameworks make tables anew, and would drop a comment. A table would show in every export and comparison. |
+| In each client | One process without it would leave gaps. |
+| Names in the manifest, looked up by `sqlite_sequence`'s name | That covers only `AUTOINCREMENT`, and a rename loses it. |
+| **Names with roots, as the value of `ids`** | Chosen. One write changes all of it, and a release that can't read the value keeps every id exact. |
+
+A table that is renamed keeps its root. One that is made anew, or vacuumed, keeps its name. The owner goes by both, and where they disagree it keeps both tables exact. It remembers the last schema's
+names, which tells a `VACUUM` that has shuffled the roots from a rename. After a crash in that second it does not know them, so a table may be listed needlessly, which costs only speed.
+If a listed table has gone while a new one has come, it may have been copied, so all ids are exact until the operator looks.
+
+One case is not followed: a single transaction that drops a table, gives a listed table that name, and makes a new one under the listed name. Then only the new one is listed.
+
+## Enforcing it
+
+The first plan was to tell writers `exact` until the owner had read a new schema. That would have mixed exact and loose holders in every table after each takeover, and they make each other lose.
+So advice and enforcement are apart. Writers are told the stored roots, with no I/O. A commit with loose ids waits until the list has been held against its snapshot's page 1, which is one look in
+the cache unless the schema has changed. A list that has changed is stored before that commit goes on.
+
+## Telling the writers
+
+| option | why not |
+| --- | --- |
+| Tell nothing, and give exact ids to whoever asks for loose ones | Such a writer never learns that it must not count on others, and can't foretell its count. This remains for extensions of 0.1.0, which wait until all earlier ids are durable. |
+| Let a process learn it from such an answer | It would have to unlearn it too, and each trial empties the line. |
+| **Send the roots with the validation mode** | Chosen. There is room for 16, so that the mode stays a small value. |
+
+Exact tables beside ordered ones are refused. A prototype of that made 55 orders a second with 12% repeats.
+
+## The line in the log
+
+It is the server's, once for each owner. In the extension it would be one for each process, on standard error, since few programs listen to `sqlite3_log`.
