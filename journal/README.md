@@ -55,6 +55,8 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Servers that hang](hung-servers.md)
 - [Knowing whom a client talks to](identity.md)
 - [Ids that SQLite assigns](ids.md)
+- [Ids for each table](ids-for-each-table.md)
+- [Few busy errors with no setting](few-busy-errors.md)
 - [Locks that jam, and locks that are too wide](jams.md)
 - [A replaced etcd store is kept](kept-stores.md)
 - [Transactions of any size](large-transactions.md)

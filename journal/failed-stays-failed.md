@@ -56,7 +56,7 @@ If all hooks are replaced inside a transaction, a pragma that SQLite answers fro
 
 Laravel sends no `ROLLBACK` after a failed `COMMIT`, and PDO in PHP 8.2 then refuses `beginTransaction()` by a flag of its own. No call reaches SQLite, so
 nothing can be mended afterwards. Such transactions now write under the lock, as Knex's do, and no conflict fails their `COMMIT`. The price is that they
-take turns. A fault at the `COMMIT` still stops that worker, as a disk's error would on a local file.
+take turns. A fault at the `COMMIT` still stops that worker, as a disk's error would on a local file. [Later](few-busy-errors.md#laravel) the lock was dropped under web servers.
 
 ## A reset that goes unheard
 
