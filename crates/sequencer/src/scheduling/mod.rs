@@ -7,8 +7,8 @@
 //! [`concurrency_limit`]. Locks pass on when the holder's commit is durable, or when it has been silent for a lease.
 
 mod admission;
-mod company;
 mod concurrency_limit;
+mod contention;
 mod database_lock;
 mod escalation;
 mod exclusive_budget;
@@ -41,9 +41,9 @@ use foldhash::HashMap;
 use pagefold_format::{PageNo, PageSize, Version};
 use pagefold_protocol::transaction::{LockHints, TreeReport};
 
-use self::company::Company;
 pub use self::concurrency_limit::Class;
 use self::concurrency_limit::{ConcurrencyLimit, LossRate, Outcome};
+use self::contention::Contention;
 use self::database_lock::BESIDE_OTHERS;
 pub use self::database_lock::DatabaseLock;
 use self::escalation::EscalatedLocks;
@@ -122,7 +122,7 @@ pub struct Scheduler {
     /// Interior pages in which a commit that is not yet durable has changed an entry.
     dirty_interior_pages: Vec<(Version, PageNo)>,
     trees: Trees,
-    company: Company,
+    contention: Contention,
     /// The last transaction that began as one that may yet write, and when.
     last_prospect: Option<(WriterId, Instant)>,
     /// The last writer whose lease ran out, until it ends or another comes. It holds nothing, but may yet commit.
@@ -161,7 +161,7 @@ impl Scheduler {
     }
 
     pub fn expect_other_writers(&mut self, now: Instant) {
-        self.company.suspect(now);
+        self.contention.suspect(now);
     }
 
     /// A transaction has begun that will write beside others, if it writes at all. Two such at once are as good as an overlap.
@@ -216,7 +216,7 @@ impl Scheduler {
     }
 
     pub fn is_contended(&self, now: Instant) -> bool {
-        self.is_always_contended || self.company.is_expected(now)
+        self.is_always_contended || self.contention.is_expected(now)
     }
 
     /// What a writer that has passed the entry queue should do, if there are other writers.
@@ -235,7 +235,7 @@ impl Scheduler {
                 .filter(|(_, w)| w.is_crowded(self.writers.len()))
                 .map(|(class, _)| class.root())
                 .chain(self.trees.with_costly_reads())
-                .chain(self.company.expects_schema_change(now).then_some(PageNo::FIRST))
+                .chain(self.contention.expects_schema_change(now).then_some(PageNo::FIRST))
                 .collect(),
             escalated_locks: self.escalated_locks(),
         })?;
@@ -283,7 +283,7 @@ impl Scheduler {
             self.escalated_locks.blamed(page, now);
             self.trees.cost_an_attempt(page, now);
             self.slow_writers.lost(id, now);
-            self.company.note_overlap(now);
+            self.contention.note_overlap(now);
         }
         self.forget(id, counts, now);
     }
@@ -381,7 +381,7 @@ impl Scheduler {
 
     /// A process has gone.
     pub fn forget_link(&mut self, link: u64) {
-        self.company.forget(link);
+        self.contention.forget(link);
     }
 
     /// The writers that came over one link.
@@ -393,7 +393,7 @@ impl Scheduler {
 
     /// Forgets the lines of rowid allocations, since their root pages may now be those of other tables.
     pub fn forget_tables(&mut self, now: Instant) {
-        self.company.note_schema_change(now);
+        self.contention.note_schema_change(now);
         self.allocations.clear_lines();
         self.wake_nudged(now);
     }
@@ -464,7 +464,7 @@ impl Scheduler {
     fn writer_outside(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
         let is_beside_lapsed = self.lapsed.take().is_some_and(|lapsed| lapsed != id);
         if is_beside_lapsed || self.writers.len() > usize::from(self.writers.contains_key(&id)) {
-            self.company.note_overlap(now);
+            self.contention.note_overlap(now);
         }
         if losses > 0 && !self.is_writing(id) {
             self.slow_writers.note_retry(id);

@@ -21,7 +21,7 @@ impl Scheduler {
         now: Instant,
     ) {
         (self.last_commit, self.head) = (Some(now), version);
-        self.company.note_commit(id.link, now);
+        self.contention.note_commit(id.link, now);
         self.trees.committed();
         self.growth += (new_pages as f32 - self.growth) / headroom::MEMORY;
         self.note_writes(id, wrote);

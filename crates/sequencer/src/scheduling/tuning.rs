@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::frequency::Threshold;
 
 /// The database counts as contended for this long after two writers overlap, or two processes have committed.
-pub const COMPANY_MEMORY: Duration = Duration::from_secs(10 * 60);
+pub const OVERLAP_MEMORY: Duration = Duration::from_secs(10 * 60);
 /// For this long after a change of the schema among other writers, whoever may write passes the entry queue.
 pub const SCHEMA_MEMORY: Duration = Duration::from_secs(5);
 /// The database counts as contended for this long after it has got a new owner.

@@ -1,14 +1,14 @@
 //! Whether a database has several writers, and whether its schema is being changed among them.
 //!
 //! A writer that takes itself to be alone goes by pages, and loses to whoever overlaps it. On a quiet site that happens
-//! to a few requests in a hundred, so company is remembered for minutes. See journal/few-busy-errors.md.
+//! to a few requests in a hundred, so other writers are remembered for minutes. See journal/few-busy-errors.md.
 
 use std::time::Instant;
 
-use super::tuning::{COMPANY_MEMORY, CONTENTION_MEMORY, SCHEMA_MEMORY};
+use super::tuning::{CONTENTION_MEMORY, OVERLAP_MEMORY, SCHEMA_MEMORY};
 
 #[derive(Default)]
-pub struct Company {
+pub struct Contention {
     /// When there was last reason to think that writers were about to overlap, and when two last did.
     suspected: Option<Instant>,
     overlap: Option<Instant>,
@@ -17,10 +17,10 @@ pub struct Company {
     schema_change: Option<Instant>,
 }
 
-impl Company {
+impl Contention {
     pub fn is_expected(&self, now: Instant) -> bool {
         let known = self.overlap.max(self.committers[1].map(|(_, at)| at));
-        known.is_some_and(|at| now < at + COMPANY_MEMORY)
+        known.is_some_and(|at| now < at + OVERLAP_MEMORY)
             || self.suspected.is_some_and(|at| now < at + CONTENTION_MEMORY)
     }
 
@@ -61,14 +61,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn processes_that_never_overlap_are_company_for_as_long_as_both_are_there() {
-        let (mut company, now) = (Company::default(), Instant::now());
-        let later = now + COMPANY_MEMORY / 2;
-        [1, 1].into_iter().for_each(|link| company.note_commit(link, now));
-        assert!(!company.is_expected(now));
-        [2, 2].into_iter().for_each(|link| company.note_commit(link, now));
-        assert!(company.is_expected(later) && !company.is_expected(now + COMPANY_MEMORY));
-        company.forget(1);
-        assert!(!company.is_expected(later));
+    fn processes_that_never_overlap_are_expected_for_as_long_as_both_are_there() {
+        let (mut contention, now) = (Contention::default(), Instant::now());
+        let later = now + OVERLAP_MEMORY / 2;
+        [1, 1].into_iter().for_each(|link| contention.note_commit(link, now));
+        assert!(!contention.is_expected(now));
+        [2, 2].into_iter().for_each(|link| contention.note_commit(link, now));
+        assert!(contention.is_expected(later) && !contention.is_expected(now + OVERLAP_MEMORY));
+        contention.forget(1);
+        assert!(!contention.is_expected(later));
     }
 }
