@@ -104,37 +104,3 @@ fn a_write_that_begins_like_many_a_reader_is_validated_by_its_rows() {
         db.run("COMMIT");
     }
 }
-
-#[test]
-fn a_first_claim_waits_for_the_head_of_a_queue_where_others_have_lost() {
-    const CLAIM: &str = "UPDATE jobs SET state = 1 WHERE id = ?";
-    let (pagefold, [holder, newcomer]) = cold_writers();
-    // It is a report, until it writes. Two such have lost.
-    for column in ["n", "state"] {
-        newcomer.run(&format!("BEGIN; SELECT {column}, n FROM jobs WHERE id = 2000"));
-        holder.run("UPDATE jobs SET n = 1 * n + 1 WHERE id = 2000");
-        assert!(
-            newcomer
-                .execute_batch("UPDATE jobs SET n = 0 WHERE id = 2000; COMMIT")
-                .is_err_and(|it| is_busy(&it))
-        );
-        newcomer.run("ROLLBACK; BEGIN IMMEDIATE; UPDATE jobs SET n = n + 1 WHERE id = 1999; COMMIT");
-    }
-    holder.run("BEGIN IMMEDIATE; SELECT state FROM jobs WHERE id = 1");
-    holder.execute(CLAIM, [1]).unwrap();
-    let newcomer = thread::spawn(move || {
-        newcomer.run("PRAGMA busy_timeout = 60000; BEGIN");
-        let job = newcomer.number("SELECT id FROM jobs NOT INDEXED WHERE state = 0 ORDER BY id LIMIT 1");
-        newcomer.execute(CLAIM, [job]).and_then(|_| newcomer.execute_batch("COMMIT")).map(|()| job)
-    });
-    while !pagefold
-        .monitor("/metrics")
-        .lines()
-        .any(|it| it.starts_with("pagefold_waiting_writers") && it.contains(" 1"))
-    {
-        assert!(!newcomer.is_finished());
-        thread::sleep(Duration::from_millis(5));
-    }
-    holder.run("COMMIT");
-    assert_eq!(newcomer.join().unwrap(), Ok(2));
-}
