@@ -381,6 +381,7 @@ impl Node {
     pub fn halt(&self) {
         self.owners.close();
         self.owners.all().iter().for_each(|owner| owner.stop());
+        self.relays.halt();
         for group in self.groups.all() {
             group.leases.abandon();
         }

@@ -212,9 +212,6 @@ impl ClientSession {
         if let Step::Read(Read::Begin { .. }) = step {
             served.traffic.reads.fetch_add(1, Relaxed);
         }
-        if let Some((client, request)) = forwarded {
-            return client.forward(caller, request, step, reply);
-        }
         reply.process = self.process;
         if let Step::Commit(_) = step {
             reply.author.subject = self.authorization.subject.clone();
@@ -228,6 +225,9 @@ impl ClientSession {
             let tenant = &self.authorization.tenant;
             reply.throttle =
                 tenant.claims.as_ref().filter(|_| is_described).unwrap_or(tenant).throttle.clone();
+        }
+        if let Some((client, request)) = forwarded {
+            return client.forward(caller, request, step, reply);
         }
         let mut limits = self.authorization.limits;
         if let Some(owner) = owner {

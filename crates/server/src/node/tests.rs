@@ -2,6 +2,7 @@
 
 mod panics;
 mod placement;
+mod relays;
 mod trunks;
 mod writes;
 

@@ -6,7 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::time::Duration;
 
 use pagefold_format::DatabaseId;
@@ -116,7 +119,10 @@ struct Followed {
     is_warm: AtomicBool,
     /// Set by an invitation to succeed, until it begins to check its copies.
     is_summoned: AtomicBool,
-    is_promoted: watch::Sender<bool>,
+    is_promoted: AtomicBool,
+    /// These wake several tasks, which a `watch` would do in an order that no seed replays.
+    promotion: Notify,
+    invitation: Notify,
     /// Has the standby beat at once.
     news: Notify,
 }
@@ -131,7 +137,10 @@ impl Followed {
     }
 
     async fn promoted(&self) {
-        _ = self.is_promoted.subscribe().wait_for(|it| *it).await;
+        let promotion = self.promotion.notified();
+        if !self.is_promoted.load(SeqCst) {
+            promotion.await;
+        }
     }
 }
 
@@ -206,7 +215,8 @@ impl Standbys {
     /// Stops following a database, and returns what has been read of it.
     pub async fn promote(&self, database: DatabaseId) -> Option<Follower> {
         let followed = self.followed.lock().remove(&database)?;
-        followed.is_promoted.send_replace(true);
+        followed.is_promoted.store(true, SeqCst);
+        followed.promotion.notify_waiters();
         self.promotions.fetch_add(1, Relaxed);
         followed.follower.lock().await.take()
     }
@@ -261,12 +271,12 @@ impl Standbys {
         let followed = all.entry(database).or_insert_with(|| self.begin(database, Duty::Light)).clone();
         let hold = Some(followed.as_relay.clone());
         // A light standby is not to sleep on.
-        followed.duty.send_modify(|_| ());
+        followed.invitation.notify_waiters();
         Following { standbys: self.clone(), database, followed, hold }
     }
 
     fn begin(&self, database: DatabaseId, duty: Duty) -> Arc<Followed> {
-        let (pace, (as_standby, as_relay, is_warm, is_summoned, is_promoted, news)) =
+        let (pace, (as_standby, as_relay, is_warm, is_summoned, is_promoted, promotion, invitation, news)) =
             (Arc::new(self.pace.sibling()), Default::default());
         let follower = Follower::new(&self.archive, database).at_pace(pace.clone());
         Arc::new(Followed {
@@ -279,6 +289,8 @@ impl Standbys {
             is_warm,
             is_summoned,
             is_promoted,
+            promotion,
+            invitation,
             news,
         })
     }
@@ -290,17 +302,19 @@ impl Standbys {
         followed.is_summoned.fetch_or(duty == Duty::Succeed, Relaxed);
         followed.is_warm.fetch_and(duty != Duty::Succeed, Relaxed);
         followed.duty.send_replace(duty);
+        followed.invitation.notify_waiters();
         followed.news.notify_one();
         (Arc::strong_count(&followed.as_standby) == 1)
             .then(|| (followed.clone(), followed.as_standby.clone()))
     }
 
     async fn keep_following(&self, database: DatabaseId, followed: &Followed) {
-        let (mut follower, mut duties) = (followed.follower.lock().await, followed.duty.subscribe());
+        let mut follower = followed.follower.lock().await;
         let mut closely_until = Instant::now();
         while let Some(follower) = follower.as_mut() {
+            let mut invitation = std::pin::pin!(followed.invitation.notified());
             let least = if followed.is_relayed() { Duty::Close } else { Duty::Light };
-            let duty = least.max(*duties.borrow_and_update());
+            let duty = least.max(*followed.duty.borrow());
             followed.pace.set_leisurely(duty == Duty::Light);
             if followed.is_summoned.swap(false, Relaxed) {
                 follower.check_copies();
@@ -328,7 +342,7 @@ impl Standbys {
                 Duty::Close | Duty::Succeed => FOLLOW_EVERY,
             };
             let called = async {
-                while timeout(LOOK_EVERY, duties.changed()).await.is_err()
+                while timeout(LOOK_EVERY, &mut invitation).await.is_err()
                     && !matches!(follower.is_awaited().await, Ok(true))
                 {}
             };

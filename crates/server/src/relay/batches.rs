@@ -10,9 +10,15 @@ use tokio::time::Instant;
 /// The runtime's timers are late by this much on average.
 const TIMER_LAG: Duration = Duration::from_micros(500);
 
+/// How long a message that nobody waits for may wait for one that somebody does. A writer's lease is ten times as long.
+const LEISURE: Duration = Duration::from_millis(5);
+
 /// `R` is a reader.
 pub struct Batches<R> {
     frames: Vec<u8>,
+    /// Whether somebody waits for one of those, and when the first came that nobody does.
+    is_awaited: bool,
+    unawaited_since: Option<Instant>,
     /// They have come since the last question left, so its answer is no good to them.
     unasked: Vec<R>,
     unsettled: Vec<ClientNo>,
@@ -32,9 +38,11 @@ struct Question<R> {
 
 impl<R> Batches<R> {
     pub fn new(now: Instant) -> Self {
-        let (frames, unasked, unsettled, asked, gap) = Default::default();
+        let (frames, is_awaited, unawaited_since, unasked, unsettled, asked, gap) = Default::default();
         Self {
             frames,
+            is_awaited,
+            unawaited_since,
             unasked,
             unsettled,
             asked,
@@ -48,6 +56,13 @@ impl<R> Batches<R> {
     /// Adds a frame to the next batch.
     pub fn push(&mut self, frame: &[u8]) {
         self.frames.extend_from_slice(frame);
+        self.is_awaited = true;
+    }
+
+    /// The same for one that nobody waits for. In a batch of its own it would make the next request wait for a whole gap.
+    pub fn push_at_leisure(&mut self, frame: &[u8], now: Instant) {
+        self.frames.extend_from_slice(frame);
+        self.unawaited_since.get_or_insert(now);
     }
 
     /// Has a reader wait for the next question, which names its client if that is given.
@@ -58,8 +73,11 @@ impl<R> Batches<R> {
 
     /// When the next batch may leave, if there is anything for it.
     pub fn due(&self) -> Option<Instant> {
-        (!self.frames.is_empty() || self.would_ask())
-            .then(|| self.last_sent + self.gap.saturating_sub(TIMER_LAG))
+        let earliest = self.last_sent + self.gap.saturating_sub(TIMER_LAG);
+        match self.is_awaited || self.would_ask() {
+            true => Some(earliest),
+            false => self.unawaited_since.map(|since| earliest.max(since + LEISURE)),
+        }
     }
 
     /// The next batch, if it is due. It must be sent before another is taken.
@@ -73,7 +91,7 @@ impl<R> Batches<R> {
             self.asked.push_back(Question { readers, waited: Duration::ZERO });
             (self.is_question_due, self.last_asked) = (false, now);
         }
-        self.last_sent = now;
+        (self.last_sent, self.is_awaited, self.unawaited_since) = (now, false, None);
         Some(std::mem::take(&mut self.frames))
     }
 
@@ -128,6 +146,16 @@ mod tests {
         assert_eq!(batches.take(now + gap / 3), None);
         assert_eq!(batches.take(now + gap).unwrap(), b"onetwo");
         assert_eq!(batches.due(), None);
+    }
+
+    #[test]
+    fn a_notice_goes_with_the_next_request_and_does_not_delay_it() {
+        let mut batches = Batches::<()> { gap: Duration::from_millis(3), ..Batches::new(Instant::now()) };
+        let now = Instant::now() + Duration::from_secs(1);
+        batches.push_at_leisure(b"notice", now);
+        assert_eq!((batches.take(now), batches.due()), (None, Some(now + LEISURE)));
+        batches.push(b"commit");
+        assert_eq!(batches.take(now).unwrap(), b"noticecommit");
     }
 
     #[test]

@@ -99,7 +99,7 @@ impl Client {
                 self.note_seen(seen);
                 (self.uplink.check_heard().is_ok() && self.is_to_be_named()).then_some(self.number)
             }
-            _ if self.served().reader.check_known(read.known()).is_ok() => {
+            _ if self.uplink.has(read.known()) => {
                 return self.served().read(caller, read, reply);
             }
             _ => None,

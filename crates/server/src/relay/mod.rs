@@ -95,8 +95,16 @@ impl Relays {
 
     /// Lets go of what silent clients have left. Call it every second.
     pub fn tick(&self) {
-        let uplinks = Vec::from_iter(self.table.lock().values().flatten().cloned());
-        uplinks.iter().for_each(|uplink| _ = uplink.served.reader.tick());
+        self.uplinks().iter().for_each(|uplink| _ = uplink.served.reader.tick());
+    }
+
+    /// Ends every attachment at once.
+    pub fn halt(&self) {
+        self.uplinks().iter().for_each(|uplink| uplink.end());
+    }
+
+    fn uplinks(&self) -> Vec<Arc<Uplink>> {
+        self.table.lock().values().flatten().cloned().collect()
     }
 
     /// `None` if the database is relayed here already.

@@ -5,14 +5,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use pagefold_history::{Origin, Versions};
+use futures::FutureExt;
+use futures::future::OptionFuture;
+use pagefold_format::Version;
+use pagefold_history::{Commit, Origin, Versions};
 use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::passage::OpenEntry;
 use pagefold_protocol::trunk::{self, Attachment, ClientNo, Precheck, StopwatchOffset, Up, Vouch};
-use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response, Token, frame};
+use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response, Token, frame, transaction};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -43,6 +46,8 @@ pub struct Uplink {
     pub share: Arc<DatabaseQuota>,
     pub(super) began: Instant,
     is_attached: Arc<AtomicBool>,
+    /// The head as it ended.
+    last_pushed: OnceLock<Commit>,
     is_silent: AtomicBool,
     /// As the owner has last said.
     pub(super) wants_pages: AtomicBool,
@@ -54,8 +59,8 @@ pub struct Uplink {
 
 struct State {
     batches: Batches<HeldRead>,
-    /// Whether a timer is set for the next batch.
-    is_resting: bool,
+    /// What the timer for the next batch is set to.
+    alarm: Option<Instant>,
     forwarded: BTreeMap<u32, Forwarded>,
     last_id: u32,
     clients: BTreeMap<ClientNo, Weak<Client>>,
@@ -93,7 +98,7 @@ impl Uplink {
         let reader = Reader::new(versions, Vouched { epoch, is_attached: is_attached.clone() });
         let state = State {
             batches: Batches::new(Instant::now()),
-            is_resting: false,
+            alarm: None,
             forwarded: BTreeMap::new(),
             last_id: frame::ONE_WAY,
             clients: BTreeMap::new(),
@@ -106,6 +111,7 @@ impl Uplink {
             share: DatabaseQuota::of(backlog),
             began: Instant::now(),
             is_attached,
+            last_pushed: OnceLock::new(),
             is_silent: false.into(),
             wants_pages: false.into(),
             trunk,
@@ -117,6 +123,15 @@ impl Uplink {
     /// Fails unless the owner answers.
     pub fn check_heard(&self) -> Result<(), Refusal> {
         (self.is_attached.load(SeqCst) && !self.is_silent.load(SeqCst)).then_some(()).ok_or(Refusal::Detached)
+    }
+
+    /// Whether a version's pages can be read here, with no word from the owner. Once it has ended, its versions follow the
+    /// commit store, which may have been put back from a copy and have gone on with another history.
+    pub(super) fn has(&self, version: Option<Version>) -> bool {
+        let reader = &self.served.reader;
+        let Some(last) = self.last_pushed.get() else { return reader.check_known(version).is_ok() };
+        let found = reader.versions().commit(last.version).now_or_never().and_then(Result::ok);
+        version <= Some(last.version) && found == Some(*last)
     }
 
     /// Has the owner make a session for a client's connection.
@@ -157,11 +172,22 @@ impl Uplink {
 
     /// Sends a message that gets no answer.
     pub(super) fn tell(&self, message: &Up) {
+        use transaction::Request::{Heartbeat, Renew, Report, ReportCosts};
+        let can_wait = match message {
+            Up::Passage(..) | Up::Progress(_) | Up::Warm(_) | Up::Open { .. } => true,
+            Up::Request { request: Request::Transaction(.., step) | Request::Noted(.., step), .. } => {
+                matches!(step, Heartbeat | Renew | Report(_) | ReportCosts(_))
+            }
+            _ => false,
+        };
         let mut state = self.state.lock();
         if self.is_attached.load(SeqCst)
             && let Ok(frame) = frame::encode(frame::ONE_WAY, message)
         {
-            state.batches.push(&frame);
+            match can_wait {
+                true => state.batches.push_at_leisure(&frame, Instant::now()),
+                false => state.batches.push(&frame),
+            }
             self.send_if_due(state);
         }
     }
@@ -203,7 +229,10 @@ impl Uplink {
     fn send_if_due(&self, mut state: MutexGuard<State>) {
         if let Some(batch) = state.batches.take(Instant::now()) {
             self.trunk.send(&batch);
-        } else if state.batches.due().is_some() && !std::mem::replace(&mut state.is_resting, true) {
+        } else if let Some(due) =
+            state.batches.due().filter(|due| state.alarm.is_none_or(|alarm| *due < alarm))
+        {
+            state.alarm = Some(due);
             self.knock.notify_one();
         }
     }
@@ -211,11 +240,14 @@ impl Uplink {
     /// Sends the batches that have had to wait for their time, until it is cancelled.
     pub(super) async fn keep_sending(&self) -> std::convert::Infallible {
         loop {
-            self.knock.notified().await;
-            let due = self.state.lock().batches.due();
-            futures::future::OptionFuture::from(due.map(sleep_until)).await;
+            let alarm = self.state.lock().alarm;
+            tokio::select! {
+                biased;
+                () = self.knock.notified() => continue,
+                Some(()) = OptionFuture::from(alarm.map(sleep_until)) => {}
+            }
             let mut state = self.state.lock();
-            state.is_resting = false;
+            state.alarm = None;
             self.send_if_due(state);
         }
     }
@@ -286,6 +318,7 @@ impl Uplink {
     pub(super) fn end(&self) {
         let mut state = self.state.lock();
         self.is_attached.store(false, SeqCst);
+        self.last_pushed.get_or_init(|| self.served.reader.versions().head());
         let (readers, abandoned) = (state.batches.give_up_readers(), std::mem::take(&mut state.forwarded));
         drop(state);
         refuse(readers, Refusal::Detached);

@@ -35,6 +35,10 @@ impl Served {
     ) -> Option<(Turn, Reply)> {
         let (versions, grant) = (self.reader.versions(), GrantedLocks::default());
         let head = versions.head();
+        // A relay that has lost its trunk may have a head that its owner has yet to show.
+        if self.reader.authority().confirm().is_err() {
+            return Some((turn, reply));
+        }
         let (passage, seen, lookups, decision) = match turn {
             Turn::BeginWithRows { seen, writer_hints, lookups, needs }
                 if seen <= head.version && is_plain(writer_hints) && wants_only_pages(&needs) =>

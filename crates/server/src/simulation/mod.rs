@@ -11,7 +11,7 @@ mod link;
 mod machine;
 mod record;
 mod stores;
-mod trunks;
+pub mod trunks;
 mod turns;
 
 use std::cell::Cell;

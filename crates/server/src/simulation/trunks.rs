@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use pagefold_format::Version;
 use pagefold_protocol::frame::{self, Decoder, Frame};
@@ -11,6 +12,7 @@ use pagefold_protocol::trunk::{Down, Up, Vouch};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{interval, sleep, sleep_until};
 
+use super::machine::Wiring;
 use super::{NOW, Relaying, World, millis};
 use crate::authorization::Security;
 use crate::node::Node;
@@ -22,7 +24,7 @@ use crate::trunk::OwnerEnd;
 type Pipe = (UnboundedSender<Vec<u8>>, UnboundedReceiver<Vec<u8>>);
 
 /// How one machine opens trunks.
-pub fn dialer(world: Arc<World>, relay: usize) -> Dial {
+pub(super) fn dialer(world: Arc<World>, relay: usize) -> Dial {
     Box::new(move |owner, _| {
         let (world, owner) = (world.clone(), owner.parse().unwrap());
         async move {
@@ -35,10 +37,20 @@ pub fn dialer(world: Arc<World>, relay: usize) -> Dial {
 
 fn open(world: &Arc<World>, relay: usize, owner: usize) -> Option<TrunkEnd> {
     let (node, runtime) = world.wiring[owner].process()?;
-    let ((up, ups), (down, mut downs)) = (pipe(world, relay, owner), pipe(world, owner, relay));
+    let ((up, ups), (down, downs)) = (pipe(world, relay, owner), pipe(world, owner, relay));
     runtime.spawn(be_owners_end(node, ups, down));
+    let end = (Arc::new(up) as _, messages(downs));
+    Some(if world.relaying == Relaying::WithoutAsking {
+        without_asking(end, world.wiring[owner].clone())
+    } else {
+        end
+    })
+}
+
+/// Decodes what comes down.
+pub fn messages(mut downs: UnboundedReceiver<Vec<u8>>) -> BoxStream<'static, io::Result<Down>> {
     let mut decoder = Decoder::greeted();
-    let downs = futures::stream::poll_fn(move |context| {
+    Box::pin(futures::stream::poll_fn(move |context| {
         loop {
             if let Some(frame) = decoder.frame().unwrap() {
                 return Some(Ok(frame.message)).into();
@@ -48,9 +60,7 @@ fn open(world: &Arc<World>, relay: usize, owner: usize) -> Option<TrunkEnd> {
                 None => return None.into(),
             }
         }
-    });
-    let end = (Arc::new(up) as _, downs.boxed());
-    Some(if world.relaying == Relaying::WithoutAsking { without_asking(end) } else { end })
+    }))
 }
 
 /// One direction. It ends when either side lets go, or now and then by itself.
@@ -59,7 +69,9 @@ fn pipe(world: &Arc<World>, from: usize, to: usize) -> Pipe {
         (unbounded_channel::<Vec<u8>>(), unbounded_channel(), unbounded_channel());
     let (runtime, world) = (&world.runtime, world.clone());
     runtime.spawn(async move {
-        while let Some(bytes) = sent.recv().await.filter(|_| !world.strikes(3000)) {
+        // A killed server says nothing as its tasks are dropped.
+        let is_alive = || world.wiring[from].process().is_some();
+        while let Some(bytes) = sent.recv().await.filter(|_| is_alive() && !world.strikes(3000)) {
             let cut = world.wiring[from].trunks_cut.lock()[to].saturating_sub(NOW.get());
             let delay = cut + millis(if world.strikes(1500) { 0..2000 } else { 0..8 });
             _ = stamp.send((tokio::time::Instant::now() + delay, bytes));
@@ -75,7 +87,11 @@ fn pipe(world: &Arc<World>, from: usize, to: usize) -> Pipe {
 }
 
 /// What `net` does with a trunk's socket.
-async fn be_owners_end(node: Arc<Node>, mut ups: UnboundedReceiver<Vec<u8>>, down: UnboundedSender<Vec<u8>>) {
+pub async fn be_owners_end(
+    node: Arc<Node>,
+    mut ups: UnboundedReceiver<Vec<u8>>,
+    down: UnboundedSender<Vec<u8>>,
+) {
     let (mut decoder, queue) = (Decoder::greeted(), Arc::<AdmissionQueue>::default());
     let Some(first) = ups.recv().await else { return };
     decoder.extend(&first);
@@ -111,7 +127,7 @@ async fn be_owners_end(node: Arc<Node>, mut ups: UnboundedReceiver<Vec<u8>>, dow
 }
 
 /// Has a relay answer its own questions, and so begin its readers on whatever it has.
-struct Unasking(Arc<dyn Peer>, UnboundedSender<io::Result<Down>>);
+struct Unasking(Arc<dyn Peer>, UnboundedSender<io::Result<Down>>, Arc<Wiring>);
 
 impl Peer for Unasking {
     fn send(&self, frames: &[u8]) {
@@ -119,7 +135,7 @@ impl Peer for Unasking {
         decoder.extend(frames);
         while let Some(Frame { message, .. }) = decoder.frame::<Up>().unwrap() {
             if let Up::Ask(_) = message {
-                let (head, gap, stopwatch) = (Version(0), Duration::ZERO, crate::expiry::reading());
+                let (head, gap, stopwatch) = (Version(0), Duration::ZERO, self.2.reading());
                 _ = self.1.send(Ok(Down::Vouch(Ok(Vouch {
                     head,
                     gap,
@@ -134,9 +150,9 @@ impl Peer for Unasking {
     }
 }
 
-fn without_asking((up, downs): TrunkEnd) -> TrunkEnd {
+fn without_asking((up, downs): TrunkEnd, owner: Arc<Wiring>) -> TrunkEnd {
     let (vouch, mut vouches) = unbounded_channel();
     let vouches = futures::stream::poll_fn(move |context| vouches.poll_recv(context));
     let downs = downs.chain(futures::stream::iter([Err(io::ErrorKind::UnexpectedEof.into())]));
-    (Arc::new(Unasking(up, vouch)), futures::stream::select(downs, vouches).boxed())
+    (Arc::new(Unasking(up, vouch, owner)), futures::stream::select(downs, vouches).boxed())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use pagefold_format::{DatabaseId, Version};
+use pagefold_format::DatabaseId;
 use pagefold_history::Commit;
 use pagefold_protocol::frame::{self, Frame};
 use pagefold_protocol::trunk::{Ask, Attachment, ClientNo, Down, Precheck, Up, Vouch};
@@ -167,7 +167,7 @@ impl OwnerEnd {
         reader.authority().check_settled()?;
         // Pins for nobody would keep an idle database's past from being collected.
         let head = match readers {
-            0 => reader.authority().confirm().map(|()| Version(0)),
+            0 => reader.authority().confirm().map(|()| owner.history().head().version),
             _ => owner.vouch(),
         };
         let head = head.inspect_err(|refusal| owner.heed(refusal))?;
