@@ -49,6 +49,8 @@ impl History {
                 if state.memtable.sealed_after(folded).is_none() {
                     state.memtable.seal();
                 }
+                // A batch may be half appended, and nothing is folded that readers have yet to be shown.
+                self.versions.publish(&state);
                 state.memtable.sealed_after(folded).expect("what is not folded is in the memtable")
             };
             let (first, last) =

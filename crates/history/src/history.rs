@@ -79,12 +79,31 @@ impl History {
 
     /// Makes a durable record the head. `images` are the new contents of its changed pages.
     pub fn append(&self, record: Record, images: Vec<(PageNo, Page)>) {
-        if record.staged.is_some() {
+        self.append_all([(record, images)].into_iter());
+    }
+
+    /// The same for several. Readers go from the head before them straight to the last, so what they share changes only once.
+    pub fn append_all(&self, mut records: impl ExactSizeIterator<Item = (Record, Vec<(PageNo, Page)>)>) {
+        while let Some((record, images)) = records.next() {
+            self.enter(record, images, records.len() == 0);
+        }
+        self.maintenance.prove_soon();
+        if self.is_closed.receiver_count() > 0 {
+            self.is_closed.send_modify(|_| ());
+        }
+    }
+
+    fn enter(&self, record: Record, images: Vec<(PageNo, Page)>, is_last: bool) {
+        let is_staged = record.staged.is_some();
+        if is_staged {
             self.layer_refs.settle_offers(record.commit.version);
         }
         let mut state = self.versions.state.write();
         let weight = state.append(record, images, &self.archive, true);
-        self.versions.publish(&state);
+        // These may have made the cache start afresh.
+        if is_last || state.reshaped == state.head.version {
+            self.versions.publish(&state);
+        }
         self.archive.recount(
             self.archive.cell_for(self.id, &state.manifest),
             state.unfolded - weight,
@@ -94,17 +113,15 @@ impl History {
         if state.unfolded == weight || (limit..limit + weight).contains(&state.unfolded) {
             self.maintenance.fold_soon();
         }
-        drop(state);
-        self.maintenance.prove_soon();
-        if self.is_closed.receiver_count() > 0 {
-            self.is_closed.send_modify(|_| ());
-        }
     }
 
     /// Returns once the head is past a version, or the history is closed.
     pub async fn moved_from(&self, version: Version) {
         // The state's lock sees to it that a commit which this misses finds the receiver.
-        let has_moved = |is_closed: &bool| *is_closed || self.versions.state.read().head.version > version;
+        let has_moved = |is_closed: &bool| {
+            let _state = self.versions.state.read();
+            *is_closed || self.head().version > version
+        };
         _ = self.is_closed.subscribe().wait_for(has_moved).await;
     }
 

@@ -31,6 +31,7 @@ mod inquiry;
 mod keys;
 mod limits;
 mod log;
+mod mailbox;
 mod manage;
 mod marks;
 mod members;

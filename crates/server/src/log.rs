@@ -31,6 +31,8 @@ const LONGEST_PERIOD: Duration = Duration::from_millis(10);
 const MOST_IN_FLIGHT: usize = 3;
 /// Sending more acknowledgements than this takes longer than waking another thread to do it.
 const FEW: usize = 2;
+/// And sending so many takes longer than waking each one's reactor.
+const MANY: usize = 12;
 
 /// How soon a commit should be written.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -274,6 +276,9 @@ async fn insist(store: &dyn CommitStore, batches: &[Batch], mut in_doubt: bool) 
 }
 
 fn acknowledge(acknowledgements: Vec<Acknowledgement>, shared: &Handle) {
+    if acknowledgements.len() >= MANY {
+        return Acknowledgement::post_all(acknowledgements);
+    }
     let is_quick = acknowledgements.len() <= FEW;
     let send_all = move || acknowledgements.into_iter().for_each(Acknowledgement::send);
     if is_quick {

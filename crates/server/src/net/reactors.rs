@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::mailbox::Mailbox;
 use crate::overload::AdmissionQueue;
 use crate::tenant::MOST_REACTORS;
 
@@ -116,11 +117,14 @@ impl Reactor {
         let [its_admission_queue, kept] = [admission_queue.clone(), admission_queue.clone()];
         let runtime = Builder::new_current_thread()
             .enable_io()
+            // Other threads wake it for its mailbox, and those answers must not wait for many new requests.
+            .global_queue_interval(2)
             .on_thread_park(move || its_admission_queue.start_round())
             .build()?;
         let reactor =
             Self { runtime: runtime.handle().clone(), admission_queue, load: Arc::default(), _stop: stop };
         reactor.run(async move || pagefold_store::vital(kept.keep()).await);
+        reactor.run(async || pagefold_store::vital(Mailbox::serve()).await);
         std::thread::Builder::new().name("lane".into()).spawn(move || drop(runtime.block_on(stopped)))?;
         Ok(reactor)
     }

@@ -13,6 +13,7 @@ use super::Owner;
 use super::relayed::acknowledge_relayed;
 use super::serial::{Input, Receipt, Resolve, Saved, TakeBatch};
 use crate::log::Fate;
+use crate::mailbox::Mailbox;
 use crate::reader::snapshot_of;
 use crate::reply::Reply;
 
@@ -85,10 +86,14 @@ impl Batch {
         owner.served.reader.invalidations.extend(records.iter().zip(&images));
         // The receipts stay until this is done, so that each commit can be found in one place or the other.
         let count = records.len();
-        records.into_iter().zip(images).for_each(|(record, images)| owner.history.append(record, images));
+        owner.history.append_all(records.into_iter().zip(images));
 
         // Those who wait for these commits' pages are answered first: everyone behind them waits too.
-        let mut receipts = owner.ask(Saved { count, durable_at });
+        let is_followed = owner.sequencer_thread.is_running();
+        let mut receipts = owner.ask(Saved { count, durable_at, is_followed });
+        if is_followed && !owner.sequencer_thread.call_for_history() {
+            owner.tell(Input::HistoryMoved);
+        }
         receipts.iter_mut().for_each(acknowledge_relayed);
         receipts.retain(|receipt| !receipt.askers.is_empty());
         drop(pushed);
@@ -98,6 +103,12 @@ impl Batch {
 }
 
 impl Acknowledgement {
+    /// Has each sent by the reactor that its commit has come through.
+    pub fn post_all(all: Vec<Self>) {
+        let all = all.into_iter().map(|mut it| (it.1.home.take(), it));
+        Mailbox::post_all(all, |own| own.into_iter().for_each(Self::send));
+    }
+
     pub fn send(self) {
         let Self(owner, Receipt { snapshot, altered, read_no_stale_page, askers, .. }) = self;
         for (reply, seen) in askers {

@@ -16,8 +16,10 @@ use pagefold_sequencer::{Rejection, Request, check_ranges};
 use super::Owner;
 use super::serial::questions::TakeIfFree;
 use super::serial::{Decided, Input};
+use super::turns::now;
 use super::waiter::{Cargo, Waiter, WaitingStatement};
 use crate::caller::Caller;
+use crate::mailbox::Mailbox;
 use crate::reader::GrantedTurn;
 use crate::served::{Asker, Decider, Decision};
 use crate::throttle::give_way;
@@ -73,6 +75,13 @@ pub fn deliver_all(owner: &Arc<Owner>, mut decided: Decided) {
     if due.len() > 0 {
         tokio::spawn(deliver_in_turns(owner.clone(), due));
     }
+}
+
+/// Has each answer put together by the reactor that its request has come through.
+pub fn post_all(owner: &Arc<Owner>, due: Vec<(Waiter, Due)>) {
+    let (owner, due) =
+        (owner.clone(), due.into_iter().map(|(mut waiter, answer)| (waiter.home.take(), (waiter, answer))));
+    Mailbox::post_all(due, move |due| owner.contain(|| deliver_all(&owner, Decided::of(due, now()))));
 }
 
 /// An answer can take long to put together, and one release can make thousands due.

@@ -16,6 +16,7 @@ mod prepare;
 mod reclaiming;
 mod relayed;
 mod reservations;
+mod sequencer_thread;
 mod serial;
 mod settings;
 mod stage;
@@ -41,6 +42,7 @@ pub use self::commit::{Acknowledgement, Batch};
 use self::inheritance::Inheritance;
 use self::older_changes::OlderChanges;
 pub use self::reservations::Suspension;
+use self::sequencer_thread::SequencerThread;
 use self::serial::questions::{Drain, IsIdle, IsSaving, RememberedBytes};
 use self::serial::{Input, Occasion, Serial, Status};
 use self::settings::{LOOSE_IN_EVERY_TABLE, SettingsCache};
@@ -80,6 +82,7 @@ pub struct Owner {
     following: exact_tables::Following,
     forces_rows: bool,
     serial: Serial,
+    sequencer_thread: SequencerThread,
     uploads: Uploads,
     first_expiry: Arc<FirstExpiry>,
     settled: Notify,
@@ -146,6 +149,7 @@ impl Owner {
             following: Default::default(),
             forces_rows: turns.forces_rows,
             serial,
+            sequencer_thread: SequencerThread::new(turns.schedules_at_random),
             uploads: Uploads::default(),
             first_expiry: first_expiry.clone(),
             settled: Notify::new(),

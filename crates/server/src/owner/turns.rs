@@ -10,11 +10,11 @@ use pagefold_protocol::rows::{Acquire, ValidationMode};
 use pagefold_protocol::transaction::{AdvisoryLock, Lookup, Want};
 use pagefold_sequencer::{Acquisition, Past, Position, Request, WriterId};
 
-use super::delivery::deliver_all;
+use super::delivery::{deliver_all, post_all};
 use super::serial::questions::Tick;
 use super::serial::{Decided, Input, Occasion, Question, Wakes};
 use super::waiter::{Cargo, Waiter, WaitingStatement};
-use super::{Owner, start_here};
+use super::{Owner, sequencer_thread, start_here};
 use crate::caller::Caller;
 use crate::reader::behind;
 use crate::reply::Reply;
@@ -130,13 +130,19 @@ impl Owner {
         if !decided.is_empty() {
             let owner = self.this.upgrade().expect("an owner is used only through its `Arc`");
             owner.wake(&mut decided);
-            deliver_all(&owner, decided);
+            match self.sequencer_thread.is_running() {
+                true => post_all(&owner, decided.due),
+                false => deliver_all(&owner, decided),
+            }
         }
         answer
     }
 
     /// Judges and answers what has been submitted, unless another thread will.
     fn lead(self: &Arc<Self>) {
+        if self.sequencer_thread.call() {
+            return;
+        }
         let mut decided = Decided::new(now());
         while let Some(leader) = self.serial.lead() {
             if !decided.may_judge() {
@@ -168,14 +174,17 @@ impl Owner {
     }
 
     /// Wakes the tasks and the log writer that have been left work.
-    fn wake(self: &Arc<Self>, decided: &mut Decided) {
-        let Wakes { log, hurry, catch_up, keep_time, store_lapses, remove_generation } =
+    pub(super) fn wake(self: &Arc<Self>, decided: &mut Decided) {
+        let Wakes { log, hurry, catch_up, keep_time, store_lapses, remove_generation, lend_thread } =
             std::mem::take(&mut decided.wakes);
         if log {
             self.log.submit(self);
         }
         if let Some(urgency) = hurry {
             self.log.hurry(urgency);
+        }
+        if lend_thread {
+            sequencer_thread::lend(self);
         }
         if catch_up {
             tokio::spawn(self.clone().catch_up(decided.throttle.clone()));

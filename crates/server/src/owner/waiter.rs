@@ -9,6 +9,7 @@ use super::activity::Form;
 use crate::budget::Charge;
 use crate::caller::Caller;
 use crate::limits::Limits;
+use crate::mailbox::Mailbox;
 use crate::overload::WorkPermit;
 use crate::reply::Reply;
 
@@ -16,6 +17,8 @@ use crate::reply::Reply;
 pub struct Waiter {
     pub caller: Caller,
     pub reply: Reply,
+    /// The reactor that it has come through. A relay's answers take no work, and so have none.
+    pub home: Option<Mailbox>,
     /// How far the client's cache is right.
     pub seen: Option<Version>,
     /// What to look up once it may read.
@@ -48,7 +51,8 @@ pub enum WaitingStatement {
 impl Waiter {
     pub fn new(caller: Caller, reply: Reply, seen: Option<Version>) -> Self {
         let (lookups, statement, loads, room, parked, limits, is_reclaimable) = Default::default();
-        Self { caller, reply, seen, lookups, statement, loads, room, parked, limits, is_reclaimable }
+        let home = if reply.is_relayed() { None } else { Mailbox::own() };
+        Self { caller, reply, home, seen, lookups, statement, loads, room, parked, limits, is_reclaimable }
     }
 
     /// Readies it to wait, whatever for, and says whether it may. It must hold nothing meanwhile that others need. So it

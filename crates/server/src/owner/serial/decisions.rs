@@ -55,6 +55,8 @@ pub struct Wakes {
     pub store_lapses: bool,
     /// No reservation has been out for a while.
     pub remove_generation: bool,
+    /// The serial part is so busy that it should have a thread of its own.
+    pub lend_thread: bool,
 }
 
 impl Decided {
@@ -67,6 +69,12 @@ impl Decided {
             urgency: Urgency::Low,
             throttle: None,
         }
+    }
+
+    /// Some of another's answers, for the thread that is to send them.
+    pub fn of(due: Vec<(Waiter, Due)>, began: Instant) -> Self {
+        let throttle = due.last().and_then(|(waiter, _)| waiter.reply.throttle.clone());
+        Self { due, throttle, ..Self::new(began) }
     }
 
     /// Whether there is nothing to act on.

@@ -21,6 +21,7 @@ mod submissions;
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use pagefold_format::{CommitId, DatabaseId, PageSet, Version};
@@ -88,6 +89,8 @@ pub struct Serial {
     submissions: Submissions<Item>,
     /// Those that first wait for the older changes. They too are taken only under the lock of the state.
     deferred: Submissions<Submission>,
+    /// How many wait for the lock with an input or a question. A leader makes way for them.
+    askers: AtomicUsize,
     pub entry: PublishedEntry,
     /// For prechecks alone.
     pub ordered: Arc<OrderedPages>,
@@ -213,6 +216,7 @@ impl Serial {
             validation: ValidationReport::default(),
         };
         Self {
+            askers: AtomicUsize::new(0),
             entry: PublishedEntry::default(),
             ordered: state.sequencer.validator().ordered_pages(),
             state: StateLock::new(state, history.clone()),
@@ -223,7 +227,9 @@ impl Serial {
 
     /// Takes one input or question. The caller must act on what has been decided.
     pub fn apply<Q: Question>(&self, owner: &Owner, question: Q) -> (Q::Answer, Decided) {
+        self.askers.fetch_add(1, Relaxed);
         let state = &mut *self.state.lock();
+        self.askers.fetch_sub(1, Relaxed);
         let now = now();
         let mut decided = Decided::new(now);
         let mut visit = Visit { state, owner, decided: &mut decided, now };
@@ -262,11 +268,14 @@ impl Serial {
             && let Some(item) = self.submissions.pop()
         {
             visit.take(item);
+            if self.askers.load(Relaxed) > 0 {
+                break;
+            }
         }
         drop(leader);
         visit.proceed();
         visit.finish(began);
-        _ = state.load.has_been_busy(began);
+        decided.wakes.lend_thread |= state.load.has_been_busy(began);
     }
 
     /// Whether the sender of any request in line fits a description.

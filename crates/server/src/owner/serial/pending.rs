@@ -14,6 +14,7 @@ use super::{Phase, Question, State, Visit};
 use crate::caller::PeerId;
 use crate::counters;
 use crate::log::Urgency;
+use crate::mailbox::Mailbox;
 use crate::owner::Owner;
 use crate::owner::waiter::{Cargo, Waiter};
 use crate::reader::{behind, snapshot_of};
@@ -51,6 +52,8 @@ pub struct Receipt {
     /// `None` if its pages were only zeroed. The client then caches none of them, and an open cursor can still go on.
     pub altered: Option<PageSet>,
     pub read_no_stale_page: bool,
+    /// The reactor that the commit has come through.
+    pub home: Option<Mailbox>,
     /// Whom to tell, and how far their caches are right. The first sent the commit.
     pub askers: Vec<(Reply, Option<Version>)>,
 }
@@ -133,6 +136,7 @@ impl State {
             snapshot: snapshot_of(&commit),
             read_no_stale_page: repairs.passed == 0,
             altered: (zeroed.is_empty() || !repairs.altered.is_empty()).then(|| repairs.altered | zeroed),
+            home: waiter.home,
             askers: vec![(waiter.reply, waiter.seen)],
         };
         self.unsaved.records.push_back((Record { commit, changes, staged, author }, images));
@@ -172,6 +176,8 @@ impl Question for TakeBatch {
 pub struct Saved {
     pub count: usize,
     pub durable_at: Instant,
+    /// Whether another thread is about to bring [`Input::HistoryMoved`](super::Input::HistoryMoved), and pass their locks on.
+    pub is_followed: bool,
 }
 
 impl Question for Saved {
@@ -183,8 +189,10 @@ impl Question for Saved {
         let mut saved: Vec<_> = receipts.drain(..self.count.min(receipts.len())).collect();
         saved.iter_mut().for_each(|receipt| receipt.enter(Stage::Apply, self.durable_at));
         visit.owner.first_expiry.set(receipts.iter().map(|it| it.askers[0].0.expiry));
-        visit.state.follow_history(&visit.owner.history, visit.now);
-        visit.proceed();
+        if !self.is_followed {
+            visit.state.follow_history(&visit.owner.history, visit.now);
+            visit.proceed();
+        }
         saved
     }
 }
