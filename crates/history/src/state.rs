@@ -1,13 +1,15 @@
 //! Where each of a database's versions is, and what happens in memory when a commit becomes durable.
 
+mod ahead;
+
 use std::sync::Arc;
 
 use pagefold_format::{Page, PageNo, PageSet, Shape, Version, pages_above, truncate_set};
 
+use self::ahead::GrowingMemtable;
 use crate::cache::{CacheGeneration, PageCache};
 use crate::extras::Backdated;
 use crate::manifest::Manifest;
-use crate::memtable::Memtable;
 use crate::record::{CommitMetadata, Runs, flip};
 use crate::revision::{Built, Revision};
 use crate::steps::Steps;
@@ -44,7 +46,7 @@ pub(crate) struct State {
     pub head: Commit,
     /// The head's free pages.
     pub free: Arc<PageSet>,
-    pub memtable: Memtable,
+    pub memtable: GrowingMemtable,
     pub manifest: Arc<Manifest>,
     pub cache_generation: CacheGeneration,
     /// The last commit that replaced or dropped pages without a revision in the memtable for each.
@@ -62,7 +64,7 @@ pub(crate) struct State {
 impl State {
     pub fn new(manifest: Arc<Manifest>, free: PageSet, cache_generation: CacheGeneration) -> Self {
         let head = manifest.folded;
-        let memtable = Memtable::after(head.version);
+        let memtable = GrowingMemtable::after(head.version);
         let (reshaped, resized) = (Version(0), head.version);
         Self {
             head,
@@ -156,10 +158,15 @@ impl State {
             weight += (segment_weight + unwritten.len() / UNWRITTEN_PAGES_IN_A_BYTE) as usize;
         }
         self.memtable.open.commits.push(metadata);
+        let mut prepared = self.memtable.take_prepared().map(Vec::into_iter);
+        assert!(prepared.as_ref().is_none_or(|it| it.len() == changes.len()), "another record was prepared");
         for (page, change) in changes {
-            let image = images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);
             let logged = change.weight();
-            let revision = self.revise(page, commit.version, change, image, cache, has_readers);
+            let revision = prepared.as_mut().and_then(Iterator::next).unwrap_or_else(|| {
+                let image =
+                    images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);
+                revise(page, commit.version, change, image, (cache, self.cache_generation), has_readers)
+            });
             // A commit can free thousands of pages for a few bytes, so what indexes them has to count.
             let in_memory = if matches!(revision, Revision::Free) { INDEX_WEIGHT } else { revision.weight() };
             weight += in_memory.max(logged);
@@ -169,52 +176,6 @@ impl State {
         self.unfolded += weight as u64;
         self.head = commit;
         weight as u64
-    }
-
-    /// Updates the cache, and chooses how the change is kept. A delta whose chain is long, or of unknown
-    /// length, becomes an image here, where the page is at hand, so that fold never has to read one.
-    fn revise(
-        &self,
-        page: PageNo,
-        version: Version,
-        change: Change,
-        image: Option<&Page>,
-        cache: &PageCache,
-        has_readers: bool,
-    ) -> Revision {
-        let old = cache.live(self.cache_generation, page);
-        let (revision, chain) = match (change, image) {
-            (Change::Free, _) => (Revision::Free, None),
-            (Change::Delta(delta), None) => (Revision::Delta(delta), None),
-            (Change::Delta(delta), Some(image)) => {
-                let delta = Revision::Delta(delta);
-                match old
-                    .as_ref()
-                    .filter(|old| old.has_room_for(&delta))
-                    .map(|old| old.chain + delta.weight())
-                {
-                    Some(chain) => (delta, Some(chain)),
-                    None => (Revision::Image(image.clone()), Some(0)),
-                }
-            }
-            (Change::Image(_), image) => {
-                (Revision::Image(image.expect("an image comes expanded").clone()), Some(0))
-            }
-        };
-        match image.cloned().zip(chain) {
-            Some((image, chain)) => {
-                cache.set_live(
-                    self.cache_generation,
-                    page,
-                    Built { stored: Stored { written: version, page: image }, chain },
-                );
-            }
-            None => cache.forget_live(self.cache_generation, page),
-        }
-        if let Some(old) = old.filter(|_| has_readers) {
-            cache.set_superseded(self.cache_generation, page, version, old);
-        }
-        revision
     }
 
     fn forget_replaced(&mut self, kept: u32, staged: Option<&Staged>, cache: &PageCache) {
@@ -261,6 +222,48 @@ impl State {
         }
         Runs::of(&flipped)
     }
+}
+
+/// Updates the cache, and chooses how the change is kept. A delta whose chain is long, or of unknown
+/// length, becomes an image here, where the page is at hand, so that fold never has to read one.
+fn revise(
+    page: PageNo,
+    version: Version,
+    change: Change,
+    image: Option<&Page>,
+    (cache, generation): (&PageCache, CacheGeneration),
+    has_readers: bool,
+) -> Revision {
+    let old = cache.live(generation, page);
+    let (revision, chain) = match (change, image) {
+        (Change::Free, _) => (Revision::Free, None),
+        (Change::Delta(delta), None) => (Revision::Delta(delta), None),
+        (Change::Delta(delta), Some(image)) => {
+            let delta = Revision::Delta(delta);
+            match old.as_ref().filter(|old| old.has_room_for(&delta)).map(|old| old.chain + delta.weight()) {
+                Some(chain) => (delta, Some(chain)),
+                None => (Revision::Image(image.clone()), Some(0)),
+            }
+        }
+        (Change::Image(_), image) => {
+            (Revision::Image(image.expect("an image comes expanded").clone()), Some(0))
+        }
+    };
+    // First, so that a reader finds it in one place or the other.
+    if let Some(old) = old.filter(|_| has_readers) {
+        cache.set_superseded(generation, page, version, old);
+    }
+    match image.cloned().zip(chain) {
+        Some((image, chain)) => {
+            cache.set_live(
+                generation,
+                page,
+                Built { stored: Stored { written: version, page: image }, chain },
+            );
+        }
+        None => cache.forget_live(generation, page),
+    }
+    revision
 }
 
 /// The pages that enter the file unwritten. They are recorded as free, which hides whatever they held before

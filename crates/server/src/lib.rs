@@ -31,7 +31,6 @@ mod inquiry;
 mod keys;
 mod limits;
 mod log;
-mod mailbox;
 mod manage;
 mod marks;
 mod members;

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::future::{join_all, maybe_done};
 use futures::stream::FuturesOrdered;
 use pagefold_format::DatabaseId;
-use pagefold_store::{CommitStore, MAX_WRITE_BYTES, MAX_WRITE_OPS, StoreError};
+use pagefold_store::{CommitStore, MAX_WRITE_BYTES, MAX_WRITE_OPS, StoreError, Write};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -109,14 +109,16 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
     // Whether a write under way has failed. Those that follow it fail too, and if more were sent beside them, that would never end.
     let has_failed = &AtomicBool::new(false);
     let (store, mut flights) = (&*store, FuturesOrdered::new());
+    // What each of those carries.
+    let mut carried = VecDeque::<Vec<Batch>>::new();
     let (mut ready, mut urgency, mut pace) = (VecDeque::new(), Urgency::Low, Pace::default());
     loop {
         let (mut durable, resume) = (None, pace.resume_at(&ready).filter(|_| flights.is_empty()));
         let is_idle = flights.is_empty() && ready.is_empty();
         tokio::select! {
             biased;
-            Some((batches, outcome)) = flights.next() => {
-                let (batches, outcome): (Vec<Batch>, Result<Vec<bool>, _>) = (batches, outcome);
+            Some(outcome) = flights.next() => {
+                let batches = carried.pop_front().expect("each write has its batches");
                 pace.ended(batches.len());
                 if is_whole(&outcome) {
                     durable = Some(batches);
@@ -141,16 +143,20 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
             Urgency::Usual => flights.is_empty(),
             Urgency::High => flights.len() < MOST_IN_FLIGHT && !has_failed.load(Relaxed),
         };
+        let mut has_launched = false;
         if is_due {
             pace.began(&ready);
             let batches = gather(&mut ready);
             urgency = if ready.is_empty() { Urgency::Low } else { Urgency::Usual };
             if !batches.is_empty() {
+                let writes = writes_of(&batches);
+                carried.push_back(batches);
+                has_launched = true;
                 flights.push_back(
                     launch(async move {
-                        let outcome = send(store, &batches).await;
+                        let outcome = send(store, writes).await;
                         has_failed.fetch_or(!is_whole(&outcome), Relaxed);
-                        (batches, outcome)
+                        outcome
                     })
                     .await,
                 );
@@ -159,6 +165,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
         // Only now, so that the store works on the next write meanwhile.
         let settled = durable.into_iter().flatten().flat_map(|batch| batch.settle(Fate::Durable));
         acknowledge(settled.collect(), &shared);
+        carried.back().filter(|_| has_launched).into_iter().flatten().for_each(Batch::prepare);
     }
 }
 
@@ -222,9 +229,13 @@ fn gather(ready: &mut VecDeque<Arc<Owner>>) -> Vec<Batch> {
     batches
 }
 
-async fn send(store: &dyn CommitStore, batches: &[Batch]) -> Result<Vec<bool>, StoreError> {
+fn writes_of(batches: &[Batch]) -> Vec<Write> {
+    batches.iter().map(|batch| batch.write.clone()).collect()
+}
+
+async fn send(store: &dyn CommitStore, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
     let began = Instant::now();
-    let outcome = store.write(batches.iter().map(|batch| batch.write.clone()).collect()).await;
+    let outcome = store.write(writes).await;
     LOG_WRITES.observe(began.elapsed().as_secs_f64());
     outcome
 }
@@ -256,7 +267,7 @@ async fn land(
 async fn insist(store: &dyn CommitStore, batches: &[Batch], mut in_doubt: bool) -> Vec<Fate> {
     let give_up = Instant::now() + TIMEOUT;
     loop {
-        match send(store, batches).await {
+        match send(store, writes_of(batches)).await {
             Ok(held) => {
                 let fate = async |(batch, held): (&Batch, bool)| {
                     if held || batch.has_landed().await { Fate::Durable } else { Fate::Unknown }

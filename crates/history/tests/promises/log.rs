@@ -1,7 +1,7 @@
 //! The log has one writer, no gaps and no forks.
 
 use pagefold_format::{PageNo, Version};
-use pagefold_history::{Error, Pressure, Record};
+use pagefold_history::{Change, Error, Pressure, Record};
 use pagefold_store::{CommitStore, Op, Write};
 
 use crate::world::World;
@@ -176,4 +176,42 @@ async fn a_log_that_has_lost_its_last_record_is_damaged_and_not_merely_shorter()
     for _ in 0..2 {
         assert!(matches!(world.server().take_over(db.id, None).await, Err(Error::Damaged(_))));
     }
+}
+
+#[tokio::test]
+async fn a_commit_that_is_prepared_shows_only_once_it_is_appended() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    for is_cold in [false, true] {
+        if is_cold {
+            db.history.fold().await.unwrap();
+            db.move_to(world.server()).await;
+        }
+        let (head, next) = (db.head(), db.prepare_edit([2, 3]).await);
+        let image = |(page, change): &(PageNo, Change)| match change {
+            Change::Delta(delta) => {
+                (*page, delta.apply(&db.versions[head.version.0 as usize].1[&page.0]).unwrap())
+            }
+            _ => panic!("an edit is a delta"),
+        };
+        db.history
+            .prepare(std::slice::from_ref(&next.record), &[next.record.changes.iter().map(image).collect()]);
+        db.history.fold().await.unwrap();
+
+        let (versions, commit) = (db.history.versions().clone(), next.record.commit);
+        assert_eq!(db.history.head(), head);
+        assert!(versions.cached(PageNo(2), commit.version).is_none());
+        assert!(versions.read(PageNo(2), commit.version).await.is_err());
+        assert_eq!(versions.find(commit.id, Version(1)).await.unwrap(), None);
+        // What a cold reader brings from the packs now must not stay in the cache as the newest.
+        db.check(head.version).await;
+
+        db.log(next).await;
+        db.check(commit.version).await;
+        db.check(head.version).await;
+    }
+    db.history.fold().await.unwrap();
+    db.move_to(world.server()).await;
+    db.check_window().await;
 }

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::mailbox::Mailbox;
 use crate::overload::AdmissionQueue;
+use crate::owner::Mailbox;
 use crate::tenant::MOST_REACTORS;
 
 /// A server with few clients needs few threads.

@@ -11,9 +11,9 @@ use pagefold_store::{StoreError, Write};
 
 use super::Owner;
 use super::relayed::acknowledge_relayed;
-use super::serial::{Input, Receipt, Resolve, Saved, TakeBatch};
+use super::serial::{HistoryMoved, Input, Receipt, Resolve, Saved, TakeBatch};
 use crate::log::Fate;
-use crate::mailbox::Mailbox;
+use crate::owner::mailbox::Mailbox;
 use crate::reader::snapshot_of;
 use crate::reply::Reply;
 
@@ -55,6 +55,13 @@ impl Owner {
 }
 
 impl Batch {
+    /// Does what can be done for it while it is being written. No reader can tell.
+    pub fn prepare(&self) {
+        if !self.owner.is_stopped() {
+            self.owner.contain(|| self.owner.history.prepare(&self.records, &self.images));
+        }
+    }
+
     /// For a batch whose guard failed: whether an earlier try had made it. Otherwise its owner is fenced.
     pub async fn has_landed(&self) -> bool {
         let last = self.records.last().map(|record| record.commit.version);
@@ -92,7 +99,7 @@ impl Batch {
         let is_followed = owner.sequencer_thread.is_running();
         let mut receipts = owner.ask(Saved { count, durable_at, is_followed });
         if is_followed && !owner.sequencer_thread.call_for_history() {
-            owner.tell(Input::HistoryMoved);
+            owner.ask(HistoryMoved);
         }
         receipts.iter_mut().for_each(acknowledge_relayed);
         receipts.retain(|receipt| !receipt.askers.is_empty());

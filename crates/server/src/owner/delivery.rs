@@ -19,7 +19,7 @@ use super::serial::{Decided, Input};
 use super::turns::now;
 use super::waiter::{Cargo, Waiter, WaitingStatement};
 use crate::caller::Caller;
-use crate::mailbox::Mailbox;
+use crate::owner::mailbox::Mailbox;
 use crate::reader::GrantedTurn;
 use crate::served::{Asker, Decider, Decision};
 use crate::throttle::give_way;

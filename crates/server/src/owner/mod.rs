@@ -11,6 +11,7 @@ mod dispatch;
 mod exact_tables;
 mod inheritance;
 mod locks;
+mod mailbox;
 mod older_changes;
 mod prepare;
 mod reclaiming;
@@ -40,6 +41,7 @@ use tokio::sync::Notify;
 
 pub use self::commit::{Acknowledgement, Batch};
 use self::inheritance::Inheritance;
+pub use self::mailbox::Mailbox;
 use self::older_changes::OlderChanges;
 pub use self::reservations::Suspension;
 use self::sequencer_thread::SequencerThread;

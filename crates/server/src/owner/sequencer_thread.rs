@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 
 use super::Owner;
 use super::delivery::post_all;
-use super::serial::{Decided, Input};
+use super::serial::{Decided, HistoryMoved};
 use super::turns::now;
 
 /// A server lends one thread for each so many of its cores.
@@ -115,7 +115,7 @@ fn run(owner: &Arc<Owner>) {
         }
         own.has_news.store(false, SeqCst);
         if own.has_history_moved.load(SeqCst) && own.has_history_moved.swap(false, SeqCst) {
-            owner.tell(Input::HistoryMoved);
+            owner.ask(HistoryMoved);
         }
         let mut decided = Decided::new(now());
         let leader = owner.serial.lead();
@@ -147,7 +147,7 @@ impl Drop for Loan {
         owner.sequencer_thread.is_taken.store(false, SeqCst);
         // For those who have called it until now.
         if had_thread {
-            owner.contain(|| owner.tell(Input::HistoryMoved));
+            owner.contain(|| owner.ask(HistoryMoved));
             owner.sweep_submissions();
         }
     }

@@ -9,8 +9,8 @@ use super::activity::Form;
 use crate::budget::Charge;
 use crate::caller::Caller;
 use crate::limits::Limits;
-use crate::mailbox::Mailbox;
 use crate::overload::WorkPermit;
+use crate::owner::mailbox::Mailbox;
 use crate::reply::Reply;
 
 /// A request that is with the sequencer.

@@ -42,8 +42,6 @@ pub enum Input {
     },
     /// The thread has had its break, and can go on with the requests that there was no time for.
     CatchUp,
-    /// More commits are durable.
-    HistoryMoved,
     SettingsChanged,
     /// The server is short of memory.
     ForgetSome,
@@ -104,10 +102,6 @@ impl Question for Input {
             Self::Second { is_unread } => visit.pass_second(is_unread),
             Self::CatchUp => {
                 state.is_catching_up = false;
-                visit.proceed();
-            }
-            Self::HistoryMoved => {
-                state.follow_history(&owner.history, now);
                 visit.proceed();
             }
             Self::SettingsChanged => {

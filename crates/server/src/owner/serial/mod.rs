@@ -49,7 +49,7 @@ pub use self::lock_recovery::{
     RetireGeneration, TakeInvitation, in_grace,
 };
 use self::pending::PendingCommits;
-pub use self::pending::{Receipt, Resolve, Saved, TakeBatch};
+pub use self::pending::{HistoryMoved, Receipt, Resolve, Saved, TakeBatch};
 pub use self::status::Status;
 use self::submissions::Submissions;
 use super::turns::now;

@@ -14,8 +14,8 @@ use super::{Phase, Question, State, Visit};
 use crate::caller::PeerId;
 use crate::counters;
 use crate::log::Urgency;
-use crate::mailbox::Mailbox;
 use crate::owner::Owner;
+use crate::owner::mailbox::Mailbox;
 use crate::owner::waiter::{Cargo, Waiter};
 use crate::reader::{behind, snapshot_of};
 use crate::reply::Reply;
@@ -176,7 +176,7 @@ impl Question for TakeBatch {
 pub struct Saved {
     pub count: usize,
     pub durable_at: Instant,
-    /// Whether another thread is about to bring [`Input::HistoryMoved`](super::Input::HistoryMoved), and pass their locks on.
+    /// Whether another thread is about to bring [`HistoryMoved`], and pass their locks on.
     pub is_followed: bool,
 }
 
@@ -190,10 +190,21 @@ impl Question for Saved {
         saved.iter_mut().for_each(|receipt| receipt.enter(Stage::Apply, self.durable_at));
         visit.owner.first_expiry.set(receipts.iter().map(|it| it.askers[0].0.expiry));
         if !self.is_followed {
-            visit.state.follow_history(&visit.owner.history, visit.now);
-            visit.proceed();
+            HistoryMoved.answer(visit);
         }
         saved
+    }
+}
+
+/// More commits are durable, so their locks pass on.
+pub struct HistoryMoved;
+
+impl Question for HistoryMoved {
+    type Answer = ();
+
+    fn answer(self, visit: &mut Visit) {
+        visit.state.follow_history(&visit.owner.history, visit.now);
+        visit.proceed();
     }
 }
 
