@@ -57,6 +57,7 @@ pub const SCENARIOS: &[crate::Scenario] = &[
     standard::sysbench::SCENARIO,
     standard::saas::PLAIN,
     standard::saas::WITH_SEARCH,
+    standard::saas::WITH_QUEUES,
 ];
 
 /// What most scenario files need.

@@ -53,6 +53,7 @@ pub const PLAIN: Data = Data {
     ],
 };
 
+pub const WITH_QUEUES: Data = Data { name: "saas-queues", ..PLAIN };
 pub const WITH_SEARCH: Data = Data {
     name: "saas-search",
     load: |db, draw, mb, keys| load(db, draw, mb, keys).and_then(|()| db.script(SEARCH_IN_SQLITE)),

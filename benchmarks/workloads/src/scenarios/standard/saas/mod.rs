@@ -15,7 +15,7 @@ pub const PLAIN: Scenario = Scenario {
         "saas",
         "a booking product in the manner of Rails, with 1,000 tenants in 100 MB",
         &data::PLAIN,
-        &kinds(Kind::read("list", 5, list)),
+        &kinds::<1>(Kind::read("list", 5, list)),
     )
     .portable()
 };
@@ -23,22 +23,30 @@ pub const WITH_SEARCH: Scenario = Scenario {
     name: "saas-search",
     about: "saas, with a full-text index of the bookings' notes",
     data: &data::WITH_SEARCH,
-    kinds: &kinds(Kind::read("search", 5, search).begin(LoneRead)),
+    kinds: &kinds::<1>(Kind::read("search", 5, search).begin(LoneRead)),
     postgres: Some(Tables::Translated { then: data::SEARCH_IN_POSTGRES }),
     ..PLAIN
 };
+pub const WITH_QUEUES: Scenario = Scenario {
+    name: "saas-queues",
+    about: "saas, with its jobs in 16 queues",
+    data: &data::WITH_QUEUES,
+    kinds: &kinds::<16>(Kind::read("list", 5, list)),
+    ..PLAIN
+};
 
-const fn kinds(search: Kind) -> [Kind; 10] {
+/// A job's priority names its queue.
+const fn kinds<const QUEUES: i64>(search: Kind) -> [Kind; 10] {
     [
         Kind::read("show", 30, show).after(authenticate),
         Kind::read("list", 15, list).after(authenticate),
         search.after(authenticate),
-        Kind::write("book", 15, 1, book).after(authenticate),
+        Kind::write("book", 15, 1, book::<QUEUES>).after(authenticate),
         Kind::write("comment", 8, 1, comment).after(authenticate),
         Kind::write("edit", 6, 1, edit).after(authenticate),
         Kind::write("refresh", 4, 0, refresh).after(authenticate).begin(Autocommit),
         Kind::write("sign_in", 2, 1, sign_in).after(check_password),
-        Kind::write("claim", 15, 0, claim),
+        Kind::write("claim", 15, 0, claim::<QUEUES>),
         Kind::write("finish", 0, 1, finish),
     ]
 }
@@ -126,7 +134,7 @@ fn search(db: &Db, draw: &mut Draw) -> Step {
     expect(hits.iter().all(|hit| hit.text(0).contains(&word)), "a search found a booking without the word")
 }
 
-fn book(db: &Db, draw: &mut Draw) -> Step {
+fn book<const QUEUES: i64>(db: &Db, draw: &mut Draw) -> Step {
     let [tenant, user] = visitor(draw);
     let (listing, items, now) = (owned(draw, tenant, LISTINGS), draw.any_of(6), micros_now());
     let [price] = db.one(
@@ -145,10 +153,16 @@ fn book(db: &Db, draw: &mut Draw) -> Step {
             params![booking, draw.letters(10, 40), price, now, now],
         )?;
     }
-    db.one::<1>(
-        "INSERT INTO jobs(priority, run_at, booking_id, handler) VALUES (0, ?, ?, ?) RETURNING id",
-        params![micros_now(), booking, draw.letters(100, 200)],
-    )?;
+    match QUEUES {
+        1 => db.one::<1>(
+            "INSERT INTO jobs(priority, run_at, booking_id, handler) VALUES (0, ?, ?, ?) RETURNING id",
+            params![micros_now(), booking, draw.letters(100, 200)],
+        ),
+        _ => db.one::<1>(
+            "INSERT INTO jobs(priority, run_at, booking_id, handler) VALUES (?, ?, ?, ?) RETURNING id",
+            params![draw.below(QUEUES), micros_now(), booking, draw.letters(100, 200)],
+        ),
+    }?;
     db.change_one(
         "UPDATE listings SET bookings_count = COALESCE(bookings_count, 0) + 1, updated_at = ? WHERE id = ?",
         [now, listing],
@@ -206,12 +220,19 @@ fn sign_in(db: &Db, draw: &mut Draw) -> Step {
     db.change_one("UPDATE users SET sign_ins = sign_ins + 1, updated_at = ? WHERE id = ?", [now, user])
 }
 
-fn claim(db: &Db, draw: &mut Draw) -> Step {
-    let first = db.rows(
-        "SELECT id, booking_id, handler FROM jobs WHERE locked_by IS NULL AND run_at <= ?
-         ORDER BY priority, run_at LIMIT 1 FOR UPDATE SKIP LOCKED",
-        [micros_now()],
-    )?;
+fn claim<const QUEUES: i64>(db: &Db, draw: &mut Draw) -> Step {
+    let first = match QUEUES {
+        1 => db.rows(
+            "SELECT id, booking_id, handler FROM jobs WHERE locked_by IS NULL AND run_at <= ?
+             ORDER BY priority, run_at LIMIT 1 FOR UPDATE SKIP LOCKED",
+            [micros_now()],
+        ),
+        _ => db.rows(
+            "SELECT id, booking_id, handler FROM jobs WHERE locked_by IS NULL AND priority = ? AND run_at <= ?
+             ORDER BY run_at LIMIT 1 FOR UPDATE SKIP LOCKED",
+            [draw.below(QUEUES), micros_now()],
+        ),
+    }?;
     let (1, claimed @ [job, _]) = (first.count, first.first) else { return Err(Stop::Refused) };
     draw.writer.remembered[CLAIMED] = claimed;
     draw.writer.next = Some("finish");
