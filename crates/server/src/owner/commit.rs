@@ -55,10 +55,14 @@ impl Owner {
 }
 
 impl Batch {
-    /// Does what can be done for it while it is being written. No reader can tell.
+    /// Does what can be done for it while it is being written. No reader can tell. Call it once, before it is settled.
     pub fn prepare(&self) {
         if !self.owner.is_stopped() {
-            self.owner.contain(|| self.owner.history.prepare(&self.records, &self.images));
+            self.owner.contain(|| {
+                // A client is told what has changed up to its snapshot, and no further.
+                self.owner.served.reader.invalidations.extend(self.records.iter().zip(&self.images));
+                self.owner.history.prepare(&self.records, &self.images);
+            });
         }
     }
 
@@ -89,8 +93,6 @@ impl Batch {
         }
         let durable_at = Instant::now();
         let pushed = owner.trunks.push(&write, records[records.len() - 1].commit);
-        // First, since whoever is given a new head is told what has changed up to it.
-        owner.served.reader.invalidations.extend(records.iter().zip(&images));
         // The receipts stay until this is done, so that each commit can be found in one place or the other.
         let count = records.len();
         owner.history.append_all(records.into_iter().zip(images));
