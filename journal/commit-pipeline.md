@@ -1,0 +1,68 @@
+# Many writers on one database
+
+## The problem
+
+At aebd363, 200 writers of `hot` made 0.7 of what PostgreSQL does at `READ COMMITTED`. Three limits stand one behind the other: the time that a commit
+takes in the owner's serial part, the processors, and the time that a transaction takes, since each writer waits for its last.
+
+All figures are from `scripts/bench-commit` on 32 idle virtual cores. `hot` has 1 ms on every link, and 24 of the cores. `light` has no delay. Runs are of 6 s, and the changes were
+turned off one by one in a running cluster. A run varies by about 4%.
+
+## What each change gains
+
+Each row adds to those above it. There was one run of each, and two of aebd363. Its clients, like all others here, ran without address randomization.
+
+| | `hot`, a second | serial µs | `batch`, `write` and `apply`, ms | `light`, a second | serial µs |
+| --- | --- | --- | --- | --- | --- |
+| aebd363 | 8,173; 8,508 | | 2.5, 5.5, 2.2 | | |
+| the log through a Unix socket, hashing in the precheck, and one head for each batch | 9,158 | 91 | 2.4, 5.1, 1.9 | 9,511 | 90 |
+| no visit without a lock or an id | | | | 13,542 | 64 |
+| prechecks on the newest pages | 10,674 | 68 | 2.4, 5.0, 2.1 | | |
+| acknowledgements from the reactors | 11,117 | 66 | 2.2, 4.9, 1.6 | 15,124 | 57 |
+| a thread for the sequencer | 11,547; 10,935; 11,033 | 52 to 57 | 2.4, 5.2, 1.4 | 18,052 | 41 |
+| PostgreSQL, with 200 clients | 12,761; 12,182 | | | | |
+
+With `AUTOINCREMENT` and exact ids, aebd363 made 5,942 and 6,002, and the last row 9,064.
+
+**No visit without a lock or an id** (`served/passing.rs`). The serial part publishes what any writer would be told, and withdraws that in the very visit that grants a reservation or lets a writer be alone.
+A step that only wants pages is then answered by its reactor, or by its relay. The scheduler must still hear of it: a holder of locks whose lease was not renewed would lose them, and a change of the schema would not wait for a writer
+that it did not know. So the step leaves a *passage* in line with the requests, which wakes nobody. A queue of its own would be cheaper, but then a passage could overtake an abandoned request for the lock.
+What is published lasts 10 ms, which also bounds the passages that can pile up. The one part that is no advice is `can_move`.
+
+**Prechecks on the newest pages** (`validator/ordered.rs`). A database keeps the copy only once a precheck has gone stale. A page that is freed or staged is hidden in it, and only a commit with more than 64 of those suspends it.
+The first idea was to suspend it for any, but every cancelled booking may free a page.
+
+**The thread** (`owner/sequencer_thread.rs`) is lent after 100 ms in which the serial part was at work for 45% of the time, and given back below 20%. A server lends one for each eight cores, so a small one never does.
+It spins, which costs 30 µs for a commit of `hot`. It gains `hot` about 3%, and `light` a fifth. With exact ids it gained more, but the run without it was disturbed by the host. Under `--schedule-at-random` every owner gets one, which puts it under the serial replay.
+
+**Preparing a batch while it is written** (`history/state/ahead.rs`). The obvious way is to append it to the memtable, and hold the head back. But then the search for a time, folds, digests and feeds would each have to remember that.
+Most of an append's 28 µs for each commit are in the page cache, where readers go by the version that wrote a page anyway. So only the cache is changed early, and the memtable never has a commit that is not durable.
+The log writer does it itself, since it has nothing else to do meanwhile.
+
+**The Unix socket.** The planner already moved a database that commits often to the machine of etcd's leader, if that stays 60% idle. So small machines stay apart, and nothing moves the leadership.
+On a real machine the socket saves next to nothing over loopback. Its gain is that `scripts/far` no longer adds a round trip between two processes of one machine, as it never did between PostgreSQL and its log.
+A cluster on one machine has every leader beside every owner, so its figures are those of a database that the planner has placed so.
+
+## Why a write takes 5 ms
+
+A lone write of this size takes 2.5 ms beside the leader. Under load:
+
+| | ms | how that was found |
+| --- | --- | --- |
+| the round trip to a follower | 1.0 | |
+| the follower's fsync, and waiting behind another | 1.1 | etcd's own histogram says 0.85. With its files in memory a write took 3.9 ms for 5.0. |
+| etcd's threads waiting for a core | 0.4 to 0.8 | At `nice -10` they waited half as long, and a write took 4.6 ms. They wait though six cores are idle. |
+| etcd's own code | about 2.2 | What is left. The three members use 5.8 ms of processor time for a write of 50 commits, where a lone write takes 2.3. |
+
+So no one cause is large. etcd passes a write through some twenty goroutines, and under load each begins on a core whose caches a client has just emptied.
+
+## Tried, and not kept
+
+| | `hot` | |
+| --- | --- | --- |
+| another write after 1.5 ms, beside those under way | 10,798 | 385 writes a second for 234. The wait for a write fell by 0.6 ms, and the write grew by 0.7. |
+| the same after 1 ms, with four under way | 9,945 | |
+| never a second write beside the first | 11,287 | No difference here. |
+| time slices of 100 µs for etcd; and for the server too | 9,272; 11,126 | The first run was disturbed. A write took 4.9 ms in the second. |
+| `nice -10` for etcd; and -5 for the server's threads | 11,375; 11,659 | About 4%, which is within a run's spread. It needs a privilege, and would starve the server on a machine of one core. |
+| etcd with `GOMAXPROCS` of 2 or 1, for 4 | 10,106; 10,384 | A write took 5.7 ms, on a busier host. |
