@@ -140,6 +140,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [No date ever deletes](no-date-deletes.md)
 - [One way in to the sequencer](one-way-in.md)
 - [Relays: one database on many small machines](relays.md)
+- [A relay's end of the trunk](relays-end.md)
 - [Folds and merges as jobs for a relay](relay-jobs.md)
 - [Placing relays, and leading clients to them](placing-relays.md)
 - [A purge succeeds only on what it knows](purges-that-know.md)
