@@ -150,7 +150,8 @@ impl Server {
             if began.elapsed() > START_TIMEOUT {
                 return Err(StartError::Store(refusal.to_string()));
             }
-            sleep(Duration::from_millis(100)).await;
+            // A whole fleet may be starting, and all of it asks the first group.
+            sleep((began.elapsed() / 4).clamp(Duration::from_millis(100), Duration::from_secs(2))).await;
         }
         let mut tasks = Tasks::default();
         if let Some(sole_use) = sole_use {

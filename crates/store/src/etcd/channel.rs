@@ -6,13 +6,11 @@
 use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::task::{Context, Poll, Waker};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use h2::client::SendRequest;
+use h2::client::ResponseFuture;
 use http::HeaderMap;
 use prost::Message;
 use rustls::ClientConfig;
@@ -23,10 +21,12 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use url::Url;
 
+use super::connection::{Connection, Sender};
 use super::tls::Credentials;
-use super::wire::Request;
+use super::wire::{Request, StatusRequest};
 use crate::{StoreError, names};
 
+/// For TCP alone. The kernel answers that, however busy etcd is.
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
 const METRICS_LIMIT: Duration = Duration::from_secs(5);
 const USUAL_MEMBERS: usize = 3;
@@ -67,8 +67,7 @@ pub struct Channel {
     tls: Option<Tls>,
     /// Where the member has a Unix socket, if it is on this machine.
     socket: OnceLock<PathBuf>,
-    connection: Mutex<Option<SendRequest<Bytes>>>,
-    connections_made: AtomicU64,
+    connection: Arc<Connection>,
 }
 
 struct Tls {
@@ -114,8 +113,7 @@ impl Channel {
             place: 0,
             tls,
             socket: OnceLock::new(),
-            connection: Mutex::default(),
-            connections_made: 0.into(),
+            connection: Connection::new(),
         })
     }
 
@@ -148,14 +146,13 @@ impl Channel {
     }
 
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Response, Failure> {
-        let mut sender = self.ready().await.map_err(|e| Failure::NotSent(self.explain(e)))?;
-        let head = http::Request::post(format!("http://{}{}", self.address, R::METHOD))
-            .header("content-type", "application/grpc")
-            .header("te", "trailers")
-            .body(())
-            .map_err(|e| Failure::Rejected(self.explain(e)))?;
-        let (response, mut stream) = sender.send_request(head, false).map_err(|e| self.in_doubt(e))?;
-        stream.send_data(frame(request), true).map_err(|e| self.in_doubt(e))?;
+        let connect = || {
+            let socket = self.open("h2");
+            async move { handshake(socket.await?).await }
+        };
+        let sender = self.connection.ready(connect).await.map_err(|e| Failure::NotSent(self.explain(e)))?;
+        let head = self.head::<R>().map_err(|e| Failure::Rejected(self.explain(e)))?;
+        let response = send(sender, head, request).map_err(|e| self.in_doubt(e))?;
 
         let (head, mut body) = response.await.map_err(|e| self.in_doubt(e))?.into_parts();
         let mut message = BytesMut::new();
@@ -181,51 +178,51 @@ impl Channel {
         timeout(limit, self.call(request)).await.unwrap_or_else(|_| Err(self.abandon("no answer in time")))
     }
 
-    /// Gives up on a call, and on its connection: after a partition TCP can take minutes to notice.
+    /// Gives up on a call, and on its connection too if that turns out to be dead.
     pub fn abandon(&self, why: &str) -> Failure {
-        *self.connection() = None;
+        if let Ok(head) = self.head::<StatusRequest>() {
+            self.connection.doubt(|sender| {
+                let answer = async { send(sender.ready().await?, head, &StatusRequest {})?.await };
+                async { answer.await.is_ok() }
+            });
+        }
         self.in_doubt(why)
     }
 
     pub fn connections_made(&self) -> u64 {
-        self.connections_made.load(SeqCst)
+        self.connection.made()
     }
 
     /// Whether the connection of this number is the last, and is not known to have ended.
     pub fn is_connected_by(&self, number: u64) -> bool {
-        let mut context = Context::from_waker(Waker::noop());
-        let open = self.connection().clone();
-        self.connections_made() == number
-            && open.is_some_and(|mut it| !matches!(it.poll_ready(&mut context), Poll::Ready(Err(_))))
+        self.connection.is_open(number)
     }
 
-    async fn ready(&self) -> Result<SendRequest<Bytes>, Box<dyn std::error::Error>> {
-        let open = self.connection().clone();
-        if let Some(open) = open
-            && let Ok(sender) = open.ready().await
-        {
-            return Ok(sender);
+    fn head<R: Request>(&self) -> http::Result<http::Request<()>> {
+        http::Request::post(format!("http://{}{}", self.address, R::METHOD))
+            .header("content-type", "application/grpc")
+            .header("te", "trailers")
+            .body(())
+    }
+
+    fn open(&self, protocol: &str) -> impl Future<Output = io::Result<Box<dyn Socket>>> + Send + use<> {
+        let (address, place, path) = (self.address.clone(), self.place, self.socket.get().cloned());
+        let tls = self.tls.as_ref().map(|tls| (tls.connector(protocol), tls.name.clone()));
+        async move {
+            let socket: Box<dyn Socket> = if let Some(path) = path
+                && let Ok(socket) = UnixStream::connect(path).await
+            {
+                Box::new(socket)
+            } else {
+                let socket = timeout(CONNECT_LIMIT, names::connect_from(&address, place)).await??;
+                socket.set_nodelay(true)?;
+                Box::new(socket)
+            };
+            Ok(match tls {
+                Some((connector, name)) => Box::new(connector.connect(name, socket).await?),
+                None => socket,
+            })
         }
-        let sender = timeout(CONNECT_LIMIT, async { handshake(self.open("h2").await?).await }).await??;
-        self.connections_made.fetch_add(1, SeqCst);
-        *self.connection() = Some(sender.clone());
-        Ok(sender.ready().await?)
-    }
-
-    async fn open(&self, protocol: &str) -> io::Result<Box<dyn Socket>> {
-        let socket: Box<dyn Socket> = if let Some(path) = self.socket.get()
-            && let Ok(socket) = UnixStream::connect(path).await
-        {
-            Box::new(socket)
-        } else {
-            let socket = names::connect_from(&self.address, self.place).await?;
-            socket.set_nodelay(true)?;
-            Box::new(socket)
-        };
-        Ok(match &self.tls {
-            Some(tls) => Box::new(tls.connector(protocol).connect(tls.name.clone(), socket).await?),
-            None => socket,
-        })
     }
 
     fn check_status(&self, trailers: &HeaderMap) -> Result<(), Failure> {
@@ -245,10 +242,6 @@ impl Channel {
         }
     }
 
-    fn connection(&self) -> MutexGuard<'_, Option<SendRequest<Bytes>>> {
-        self.connection.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn in_doubt(&self, why: impl Display) -> Failure {
         Failure::InDoubt(self.explain(why))
     }
@@ -258,13 +251,23 @@ impl Channel {
     }
 }
 
-async fn handshake(socket: Box<dyn Socket>) -> io::Result<SendRequest<Bytes>> {
+async fn handshake(socket: Box<dyn Socket>) -> io::Result<Sender> {
     let mut settings = h2::client::Builder::new();
     settings.initial_window_size(WINDOW_BYTES).initial_connection_window_size(WINDOW_BYTES);
     let (sender, connection) = settings.handshake(socket).await.map_err(io::Error::other)?;
     // On the caller's runtime, so that a thread of its own hands nothing to another thread.
     tokio::spawn(connection);
     Ok(sender)
+}
+
+fn send(
+    mut sender: Sender,
+    head: http::Request<()>,
+    request: &impl Message,
+) -> Result<ResponseFuture, h2::Error> {
+    let (response, mut stream) = sender.send_request(head, false)?;
+    stream.send_data(frame(request), true)?;
+    Ok(response)
 }
 
 fn frame(message: &impl Message) -> Bytes {

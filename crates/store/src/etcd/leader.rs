@@ -10,6 +10,7 @@ use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::backoff::Backoff;
 use super::channel::{Channel, Failure};
 use super::kinship::Kinship;
 use super::wire::{Request, ResponseHeader, StatusRequest};
@@ -19,6 +20,8 @@ const SUSPICION: Duration = Duration::from_millis(100);
 /// A survey asks ever less often, since trouble that outlasts an election may be too much work.
 const FIRST_POLL: Duration = Duration::from_millis(20);
 const LAST_POLL: Duration = Duration::from_millis(100);
+/// Hundreds of servers ask the same group. While it is only slow, their questions must not keep it so.
+const LONGEST_POLL: Duration = Duration::from_millis(640);
 /// Longer than an election. After this we settle for a follower that can reach the leader.
 const SEARCH_LIMIT: Duration = Duration::from_millis(1500);
 /// A member that says nothing at all for this long is taken to be cut off from us.
@@ -69,11 +72,14 @@ pub struct Leader {
     kinship: Arc<Kinship>,
     survey: Mutex<Weak<Survey>>,
     route: Mutex<Option<Route>>,
+    /// The shortest pause between two questions to a member. It grows whenever the leader turns out to be alive, or a member is slow.
+    pause: Arc<Backoff>,
 }
 
 impl Leader {
     pub fn new(members: Vec<Arc<Channel>>, kinship: Arc<Kinship>) -> Arc<Self> {
-        Arc::new(Self { members, kinship, survey: Mutex::default(), route: Mutex::default() })
+        let pause = Backoff::new(FIRST_POLL, LONGEST_POLL).into();
+        Arc::new(Self { members, kinship, survey: Mutex::default(), route: Mutex::default(), pause })
     }
 
     pub fn kinship(&self) -> &Arc<Kinship> {
@@ -177,10 +183,12 @@ impl Leader {
 
     /// Ends, with the reason, when a call on this route is no longer worth waiting for.
     async fn hopeless(&self, route: Route) -> &'static str {
-        sleep(SUSPICION).await;
+        sleep(SUSPICION.max(self.pause.current())).await;
         let mut reports = self.reports();
         let mut heard = Instant::now();
-        while let Ok(Some((member, report))) = timeout_at(heard + SILENCE_LIMIT, reports.next()).await {
+        while let Ok(Some((member, report))) =
+            timeout_at(heard + SILENCE_LIMIT + self.pause.current(), reports.next()).await
+        {
             match report {
                 Ok(Some(newer)) if newer.term > route.term => return "the leader changed",
                 Ok(_) if member == route.member => heard = Instant::now(),
@@ -199,7 +207,8 @@ impl Leader {
         let (sender, receiver) = broadcast::channel(16);
         let mut askers = JoinSet::new();
         for (member, channel) in self.members.iter().enumerate() {
-            askers.spawn(keep_asking(member, channel.clone(), self.kinship.clone(), sender.clone()));
+            let (kinship, pause) = (self.kinship.clone(), self.pause.clone());
+            askers.spawn(keep_asking(member, channel.clone(), kinship, pause, sender.clone()));
         }
         let survey = Arc::new(Survey { reports: receiver.resubscribe(), _askers: askers });
         *current = Arc::downgrade(&survey);
@@ -215,12 +224,21 @@ async fn keep_asking(
     member: usize,
     channel: Arc<Channel>,
     kinship: Arc<Kinship>,
+    least_pause: Arc<Backoff>,
     reports: broadcast::Sender<Report>,
 ) {
     let mut pause = FIRST_POLL;
-    while reports.send((member, ask(member, &channel, &kinship).await.map_err(|why| why.to_string()))).is_ok()
-    {
-        sleep(pause).await;
+    loop {
+        let asked = Instant::now();
+        let report = ask(member, &channel, &kinship).await;
+        let still_leads = matches!(report, Ok(Some(Route { direct: true, .. })));
+        if still_leads || report.is_ok() && asked.elapsed() > SUSPICION {
+            least_pause.double();
+        }
+        if reports.send((member, report.map_err(|why| why.to_string()))).is_err() {
+            return;
+        }
+        sleep(pause.max(least_pause.current())).await;
         pause = LAST_POLL.min(pause + pause / 16);
     }
 }

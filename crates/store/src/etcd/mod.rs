@@ -1,10 +1,14 @@
 //! The commit store of a cluster: one etcd group.
 
+mod backoff;
 mod channel;
+mod connection;
 mod each_member;
 mod kinship;
 mod leader;
 mod member;
+#[cfg(test)]
+mod overload_tests;
 mod queue;
 mod room;
 mod tls;
