@@ -36,7 +36,7 @@ struct Machines {
 }
 
 impl Layout {
-    /// Thirty one-core machines keep an etcd group about half busy, and give Ceph's monitors little to do.
+    /// Thirty machines are what an etcd group on four cores can serve, and give Ceph's monitors little to do.
     pub const CELL_SIZE: usize = 30;
 
     /// Adds new cells to a configuration, which may have no machines yet. Nothing that it has is changed.
