@@ -59,6 +59,10 @@ pub struct Abort {
     is_emptied_open: bool,
     /// Whether queries and changes of rows run in it. It can't commit all the same.
     is_lenient: bool,
+    /// Whether a change of rows has started in it since. The driver would have begun a transaction for that.
+    has_changed_rows: bool,
+    /// Whether the last statement to start in it would not wait for a commit, and so may run only if it changes nothing.
+    is_lone_definition: bool,
     has_refused: bool,
     /// Why SQLite has rolled back a transaction inside the statement that is being stepped or reset.
     lost: Option<Error>,
@@ -143,7 +147,7 @@ impl Abort {
 
     /// Lets queries and changes of rows run in the empty transaction, so that the application can come to its commit.
     pub fn relent(&mut self) {
-        self.is_lenient = true;
+        (self.is_lenient, self.has_changed_rows) = (true, false);
     }
 
     /// Why the open transaction must not commit, if statements run in it all the same.
@@ -161,7 +165,7 @@ impl Abort {
         if self.lenient_reason().is_some() && host.is_committing() {
             return;
         }
-        self.is_lenient &= host.running().all(waits_for_commit);
+        self.is_lenient &= host.running().all(|it| waits_for_commit(it, self.has_changed_rows));
         self.emptied.take_if(|_| !self.is_emptied_open);
         if let Some(reason) = self.emptied.take_if(|_| host.autocommit()) {
             let message = format!("the last transaction had failed, and nothing of it was saved: {reason}");
@@ -248,6 +252,7 @@ impl Abort {
     /// altogether while SQLite's cache `is_inconsistent`.
     pub fn take_pragmas(&mut self, is_reserved: bool, is_inconsistent: bool) -> Vec<&'static str> {
         self.is_emptied_read_only &= self.lost.is_some() || self.emptied.is_some();
+        self.is_lone_definition &= self.emptied.is_some();
         let now = Poison {
             reads: self.wanted.reads
                 || self.unreported.is_some()
@@ -255,6 +260,7 @@ impl Abort {
                 || self.applied.reads && self.reason.is_some(),
             writes: self.wanted.writes && !self.is_committing
                 || self.is_emptied_read_only
+                || self.is_lone_definition
                 || is_reserved
                 || is_inconsistent,
         };
@@ -298,7 +304,10 @@ impl Abort {
         self.interrupted.take_if(|it| it.statement == starting.id() || starting.writes());
         self.interrupted.iter_mut().for_each(|it| it.is_latest = false);
         self.emptied.take_if(|_| host.autocommit());
-        self.is_lenient &= self.emptied.is_some() && waits_for_commit(starting);
+        let waits = waits_for_commit(starting, self.has_changed_rows);
+        self.is_lenient &= self.emptied.is_some() && (waits || is_conditional_definition(starting));
+        self.is_lone_definition = self.is_lenient && !waits;
+        self.has_changed_rows |= starting.changes_rows();
         let emptied = self.emptied.as_ref().filter(|_| self.lenient_reason().is_none());
         let reason = self.reason.as_ref().filter(|_| self.wanted.reads).or(emptied)?;
         self.is_committing = starting.commits();
@@ -357,9 +366,16 @@ impl Abort {
 }
 
 /// Whether a driver that begins transactions by itself would never save the statement's work without a `COMMIT`.
-fn waits_for_commit<'a>(statement: impl StatementView<'a>) -> bool {
+fn waits_for_commit<'a>(statement: impl StatementView<'a>, has_begun: bool) -> bool {
     statement.changes_rows()
+        || has_begun && statement.has_verb(&["with", "create", "drop", "alter"])
         || !statement.writes() && statement.has_verb(&["select", "with", "values", "pragma"])
+}
+
+/// Whether it has `IF EXISTS` or `IF NOT EXISTS`, and so as a rule finds nothing to do.
+fn is_conditional_definition<'a>(statement: impl StatementView<'a>) -> bool {
+    statement.has_verb(&["create", "drop"])
+        && sql::tokens(statement.sql().unwrap_or_default()).take(4).any(|word| sql::is_any(word, &["if"]))
 }
 
 /// Whether a read may be a module's as a write of an open transaction ends. SQLite rolls back if that fails.

@@ -1,7 +1,8 @@
 //! Who has sent a transaction's `BEGIN`: the application, or Python's driver by itself.
 //!
 //! The driver finalizes its own at once. It keeps the application's in its cache of statements, if it has one, at least
-//! until the next statement has started. So that is when they are told apart.
+//! until the next statement has started. So that is when they are told apart. A script's is finalized at once too, and is
+//! for the caller to rule out.
 
 use crate::{HostView, StatementView};
 

@@ -26,4 +26,4 @@ pub use failure::{During, Failure};
 pub use hints::Hints;
 pub use machine::{EXCLUSIVE_MODE_REFUSED, FORKED, Machine, RefusedRead};
 pub use tracker::{Account, Next, Run, Tracker};
-pub use view::{Event, HostView, StatementView};
+pub use view::{Event, HostView, Savepoints, StatementView};

@@ -166,11 +166,14 @@ impl<H: HostView> Machine<H> {
         self.has_told_failure &= !is_first;
         self.has_told_loss &= !is_first;
         self.abort.note_unheard_spell(host);
-        let (is_open, has_failed) = (!host.autocommit(), self.has_failed());
-        self.nesting.note_unheard_spell(is_open, has_failed, is_first || self.is_writing());
+        let has_failed = self.has_failed();
+        match self.has_stand_in(host) {
+            true => self.nesting.note_spell_in_stand_in(host),
+            false => self.nesting.note_unheard_spell(host, has_failed, is_first || self.is_writing()),
+        }
         let is_boundary = |it: &H::Statement<'_>| it.begins() || it.commits() || it.rolls_back();
         if let Some(statement) = host.running().find(is_boundary) {
-            self.nesting.note_start(statement, is_open, has_failed);
+            self.nesting.note_start(host, statement, has_failed);
             let is_ending = self.has_stand_in(host) && !self.nesting.goes_on() && !statement.rolls_back();
             self.unheard_ending = is_ending.then(|| statement.id());
         }
@@ -291,7 +294,7 @@ impl<H: HostView> Machine<H> {
     }
 
     /// Refuses a write that would be saved by itself, though its driver is going to roll back and be told that it has.
-    fn check_rolled_back(&self, host: &H) -> Result<(), Failure> {
+    pub fn check_rolled_back(&self, host: &H) -> Result<(), Failure> {
         let is_outside = || self.has_left_transaction || host.autocommit();
         let is_lone_write = || is_outside() && host.running().any(|it| it.writes() && !it.begins());
         if self.is_thought_open && self.is_rollback_owed && is_lone_write() {
@@ -319,8 +322,8 @@ impl<H: HostView> Machine<H> {
             let is_writing = self.is_writing();
             self.nesting.look_for_unheard_opening(|| is_writing || host.has_other_writer());
         }
-        self.nesting.note_start(statement, !host.autocommit(), self.has_failed());
-        let is_inner = self.nesting.goes_on() && self.has_stand_in(host) && statement.has_verb(&["release"]);
+        self.nesting.note_start(host, statement, self.has_failed());
+        let is_inner = self.nesting.is_releasing_inner() && self.has_stand_in(host);
         let is_late = self.is_rollback_owed && host.autocommit() && statement.rolls_back();
         (self.harmless_release, self.has_told_failure, self.has_told_loss) = (None, false, false);
         // It would undo a write that is open, and may have given its row.
@@ -353,6 +356,7 @@ impl<H: HostView> Machine<H> {
         let was_refused = || was_stopped || failed_midway || host.running().any(StatementView::writes);
         self.nesting.look_for_loss(ended, !host.autocommit(), self.has_told_loss);
         self.nesting.note_end(ended, !host.autocommit(), self.has_failed(), was_refused);
+        self.nesting.count_savepoints(self.has_stand_in(host).then_some(host));
         if self.unheard_ending.take_if(|id| *id == ended.id()).is_some() && self.has_stand_in(host) {
             return host.is_between_statements().then_some(Recovery::RollBack);
         }
@@ -445,6 +449,7 @@ impl<H: HostView> Machine<H> {
     pub fn note_reopened(&mut self) {
         let has_refused = self.abort.has_refused();
         self.abort.note_reopened(self.is_locked());
+        self.nesting.count_savepoints(None::<&H>);
         if has_refused && self.nesting.goes_on() && self.beginner.begins_before_changes() {
             self.abort.relent();
         }

@@ -1,10 +1,10 @@
 //! The transaction that the application believes it is in. SQLite may have lost that, with all its savepoints.
 //!
 //! An application may catch an error and go on. So it must be kept in an empty transaction until it ends its own, or its
-//! later writes would be saved without the earlier ones. Where that end can't be told for sure, it is taken to have come:
-//! the statement then fails, and the connection is free. journal/failed-stays-failed.md has the reasons.
+//! later writes would be saved without the earlier ones. What has gone unheard is read from SQLite's savepoints. A `RELEASE` that
+//! still can't be placed fails, and ends nothing. journal/failed-stays-failed.md has the reasons.
 
-use crate::{StatementView, sql};
+use crate::{HostView, Savepoints, StatementView, sql};
 
 #[derive(Default)]
 pub struct Nesting {
@@ -12,19 +12,49 @@ pub struct Nesting {
     goes_on: bool,
     /// Whether SQLite had a transaction open when a statement last started or ended.
     was_open: bool,
+    /// Whether statements of this transaction have gone unheard, so that SQLite's savepoints are read before each.
+    has_missed: bool,
+    /// Whether the last statement to start is a `RELEASE` that is known not to commit.
+    is_releasing_inner: bool,
+    /// How many savepoints SQLite had in the empty transaction, as a statement was last heard to end.
+    in_stand_in: usize,
 }
 
-#[derive(Default)]
 enum Opening {
     None,
     /// It was seen to be over. Another may open unheard, and only the file that finds the trace callback gone knows of that.
     Closed,
-    /// Whether a transaction is open will be seen as the next statement starts. A file may be attached inside one.
-    #[default]
-    Unknown,
+    /// Whether a transaction is open will be seen as the next statement starts. A file may be attached inside one. This has
+    /// the name of a `SAVEPOINT` that may have opened it.
+    Unknown(Option<Name>),
     Begin,
-    /// Perhaps by `SAVEPOINT`. The `RELEASE` of any but these, which were made inside it, may be its commit.
-    Other(Vec<Vec<u8>>),
+    /// By `SAVEPOINT`, or in a way that can't be told if there is no `outermost`.
+    Other {
+        outermost: Option<Name>,
+        inner: Vec<Name>,
+    },
+}
+
+impl Default for Opening {
+    fn default() -> Self {
+        Self::Unknown(None)
+    }
+}
+
+impl Opening {
+    fn by(outermost: Option<Name>) -> Self {
+        Self::Other { outermost, inner: Vec::new() }
+    }
+
+    /// As SQLite has it, in a transaction that is the application's own.
+    fn read(host: &impl HostView) -> Option<Self> {
+        let Savepoints { names, has_begun_transaction } = host.savepoints()?;
+        let mut names = names.iter().map(Name::new);
+        Some(match has_begun_transaction {
+            true => Self::Other { outermost: names.next(), inner: names.collect() },
+            false => Self::Begin,
+        })
+    }
 }
 
 impl Nesting {
@@ -33,22 +63,52 @@ impl Nesting {
         self.goes_on
     }
 
+    /// Whether the statement that is starting in that is a `RELEASE` which may succeed, since it commits nothing.
+    pub fn is_releasing_inner(&self) -> bool {
+        self.goes_on && self.is_releasing_inner
+    }
+
     fn forget(&mut self) {
         *self = Self::default();
     }
 
     /// Statements have gone unheard. `is_same` if none of them can have ended the open transaction.
-    pub fn note_unheard_spell(&mut self, is_open: bool, has_failed: bool, is_same: bool) {
-        if !is_open {
-            self.forget();
-        } else if !(has_failed || is_same && self.has_opened()) {
-            (self.opening, self.goes_on) = (Opening::Other(Vec::new()), false);
+    pub fn note_unheard_spell(&mut self, host: &impl HostView, has_failed: bool, is_same: bool) {
+        if host.autocommit() {
+            return self.forget();
         }
-        self.was_open = is_open;
+        if !(has_failed || is_same && self.has_opened()) {
+            (self.opening, self.goes_on) = (Opening::by(None), false);
+        }
+        (self.was_open, self.has_missed) = (true, true);
+        self.catch_up(host);
+    }
+
+    fn catch_up(&mut self, host: &impl HostView) {
+        let is_due = self.has_missed && self.has_opened() && !host.autocommit();
+        if let Some(opening) = is_due.then(|| Opening::read(host)).flatten() {
+            self.opening = opening;
+        }
+    }
+
+    /// The same in the empty transaction, which has only the savepoints that were made in it.
+    pub fn note_spell_in_stand_in(&mut self, host: &impl HostView) {
+        self.was_open = true;
+        if let Opening::Other { inner, .. } = &mut self.opening {
+            let names = host.savepoints().unwrap_or_default().names;
+            inner.extend(names.iter().skip(self.in_stand_in).map(Name::new));
+            self.in_stand_in = names.len();
+        }
+    }
+
+    /// Takes note of which those are so far. There is no `stand_in` if it has none.
+    pub fn count_savepoints(&mut self, stand_in: Option<&impl HostView>) {
+        let stand_in = stand_in.filter(|_| matches!(self.opening, Opening::Other { .. }));
+        self.in_stand_in = stand_in.and_then(HostView::savepoints).map_or(0, |it| it.names.len());
     }
 
     fn has_opened(&self) -> bool {
-        matches!(self.opening, Opening::Begin | Opening::Other(_))
+        matches!(self.opening, Opening::Begin | Opening::Other { .. })
     }
 
     /// A statement is about to start in a transaction that has not failed. No empty one `has_written`, in any file.
@@ -59,33 +119,50 @@ impl Nesting {
     }
 
     /// One of the application's statements is starting. It believes that it has ended its transaction even if that fails.
-    pub fn note_start<'a>(&mut self, statement: impl StatementView<'a>, is_open: bool, has_failed: bool) {
+    pub fn note_start<H: HostView>(&mut self, host: &H, statement: H::Statement<'_>, has_failed: bool) {
+        let is_open = !host.autocommit();
         // A blob may have ended the empty transaction unheard, and a driver that sees so sends no `ROLLBACK`.
         self.goes_on &= is_open && !statement.begins();
-        self.was_open = is_open;
-        if matches!(self.opening, Opening::Unknown) {
-            self.opening = if is_open && !has_failed { Opening::Other(Vec::new()) } else { Opening::None };
+        (self.was_open, self.is_releasing_inner) = (is_open, false);
+        if let Opening::Unknown(outermost) = &mut self.opening {
+            self.has_missed = outermost.is_none();
+            self.opening = if is_open && !has_failed { Opening::by(outermost.take()) } else { Opening::None };
+        }
+        self.has_missed &= is_open;
+        if !has_failed {
+            self.catch_up(host);
         }
         if !is_open && statement.begins() {
             self.opening = Opening::Begin;
         } else if !is_open && statement.has_verb(&["savepoint"]) {
-            self.forget();
-        } else if (statement.commits() || statement.rolls_back()) && !self.outlasts(statement) {
+            *self = Self { opening: Opening::Unknown(Some(Name::of(statement))), ..Self::default() };
+        } else if (statement.commits() || statement.rolls_back()) && !self.outlasts(statement, has_failed) {
             (self.opening, self.goes_on) = (Opening::None, false);
         }
     }
 
     /// Drops the savepoints that a `COMMIT`, `RELEASE` or `ROLLBACK` does. Says whether the transaction stays open.
-    fn outlasts<'a>(&mut self, statement: impl StatementView<'a>) -> bool {
+    fn outlasts<'a>(&mut self, statement: impl StatementView<'a>, has_failed: bool) -> bool {
         let releases = statement.has_verb(&["release"]);
         if !releases && !statement.rolls_back_to_savepoint() {
             return false;
         }
-        let Opening::Other(inner) = &mut self.opening else { return true };
-        let name = name(statement);
-        let found = inner.iter().rposition(|it| *it == name);
-        inner.truncate(found.map_or(0, |at| at + usize::from(!releases)));
-        found.is_some() || !releases
+        let Opening::Other { outermost, inner } = &mut self.opening else {
+            self.is_releasing_inner = releases;
+            return true;
+        };
+        let name = Name::of(statement);
+        if let Some(at) = inner.iter().rposition(|it| *it == name) {
+            inner.truncate(at + usize::from(!releases));
+            self.is_releasing_inner = releases;
+            return true;
+        }
+        // If a sound transaction outlasts it all the same, its end shows that.
+        let is_outermost = outermost.as_ref().map_or(!has_failed, |it| *it == name);
+        if is_outermost || outermost.is_none() {
+            inner.clear();
+        }
+        !(releases && is_outermost)
     }
 
     /// One has ended, and `has_failed` if a failure of ours was among its causes. Comes before [`Self::note_end`].
@@ -108,7 +185,7 @@ impl Nesting {
         let is_released = || statement.has_verb(&["release"]) && !(has_failed && was_refused());
         if matches!(self.opening, Opening::None) && is_released() {
             // It was not the outermost after all. Its savepoint was made unheard.
-            self.opening = Opening::Other(Vec::new());
+            (self.opening, self.has_missed) = (Opening::by(None), true);
         }
         if !self.has_opened() {
             return;
@@ -118,21 +195,26 @@ impl Nesting {
             return;
         }
         self.goes_on |= has_failed || !is_open;
-        if let Opening::Other(inner) = &mut self.opening
+        if let Opening::Other { inner, .. } = &mut self.opening
             && is_open
             && !was_refused()
         {
-            inner.push(name(statement));
+            inner.push(Name::of(statement));
         }
     }
 }
 
-/// The savepoint that a statement names, in any case and with any quotes.
-fn name<'a>(statement: impl StatementView<'a>) -> Vec<u8> {
-    let written = statement.sql().and_then(sql::savepoint).unwrap_or_default();
-    sql::pieces(written)
-        .flatten()
-        .filter(|byte| !b"\"'`[]".contains(byte))
-        .map(u8::to_ascii_lowercase)
-        .collect()
+/// A savepoint's name, in any case and with any quotes.
+#[derive(PartialEq, Eq)]
+struct Name(Vec<u8>);
+
+impl Name {
+    fn new<'a>(bytes: impl IntoIterator<Item = &'a u8>) -> Self {
+        let counts = |byte: &&u8| !b"\"'`[]".contains(byte) && !byte.is_ascii_whitespace();
+        Self(bytes.into_iter().filter(counts).map(u8::to_ascii_lowercase).collect())
+    }
+
+    fn of<'a>(statement: impl StatementView<'a>) -> Self {
+        Self::new(sql::pieces(statement.sql().and_then(sql::savepoint).unwrap_or_default()).flatten())
+    }
 }

@@ -15,6 +15,15 @@ pub enum Event {
     End,
 }
 
+/// The savepoints that SQLite has open.
+#[derive(Clone, Debug, Default)]
+pub struct Savepoints {
+    /// The outermost comes first.
+    pub names: Vec<Vec<u8>>,
+    /// Whether that one has begun the transaction, so that its `RELEASE` commits.
+    pub has_begun_transaction: bool,
+}
+
 /// The connection that a file belongs to.
 pub trait HostView {
     /// One of its statements.
@@ -65,6 +74,11 @@ pub trait HostView {
 
     /// The memory that the connection's pages take.
     fn cache_size(&self) -> i32;
+
+    /// Its savepoints, if they can be told.
+    fn savepoints(&self) -> Option<Savepoints> {
+        None
+    }
 
     /// Whether a statement may be halfway through changing another database, in a transaction that outlasts it.
     fn is_writing_elsewhere(&self) -> bool {

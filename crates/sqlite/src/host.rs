@@ -126,6 +126,21 @@ impl Host {
         unsafe { tripwire::arm(self.api, self.db()) }
     }
 
+    /// Has the authorizer see where each `BEGIN` comes from. One that was removed is put back if no statement runs.
+    pub fn watch_begins(&self, source: &mut internals::BeginSource, is_idle: bool) {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe {
+            source.watch(self.api, self.db());
+            is_idle.then(|| tripwire::watch_preparations(self.api, self.db()));
+        }
+    }
+
+    /// Whether Python's driver is known to have written the `BEGIN` that is starting.
+    pub fn has_own_begin(&self, source: &mut internals::BeginSource) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { source.is_drivers_own(self.api, self.db()) }
+    }
+
     /// Whether each step does.
     pub fn has_tripwire(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
@@ -636,6 +651,11 @@ impl HostView for Host {
     fn may_have_preupdate_hook(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
         unsafe { Internals::of(self.api).may_have_preupdate_hook(self.db()) }
+    }
+
+    fn savepoints(&self) -> Option<pagefold_callbacks::Savepoints> {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { internals::savepoints(self.api, self.db()) }
     }
 
     fn keeps_schema_for_cursors(&self) -> bool {

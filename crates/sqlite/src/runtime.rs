@@ -25,28 +25,22 @@ pub enum Habit {
 
 impl Habit {
     pub fn of(begin: &[u8]) -> Self {
-        static IS_NODE: OnceLock<bool> = OnceLock::new();
-        static IS_PHP: OnceLock<bool> = OnceLock::new();
-        static IS_PYTHON: OnceLock<bool> = OnceLock::new();
-        static HAS_AUTOCOMMIT_OPTION: OnceLock<bool> = OnceLock::new();
-        let is_php = || has_symbol(&IS_PHP, c"zend_execute");
-        let is_node = || has_symbol(&IS_NODE, c"napi_create_function");
         match begin {
             b"BEGIN;" if is_node() => Self::HidesFailedCommit,
             b"BEGIN TRANSACTION" if is_node() => Self::NeedsLateRollback,
             b"BEGIN" if is_php() && !ends_with_request() => Self::NeverBeginsAgain,
             _ if is_php() => Self::NeedsLateRollback,
-            // Both that function and `autocommit=False` came with Python 3.12.
-            b"BEGIN" if has_symbol(&HAS_AUTOCOMMIT_OPTION, c"PyErr_GetRaisedException") => {
-                Self::MayBeginByItself(OwnBegin::AfterEnd)
-            }
-            b"BEGIN " | b"BEGIN DEFERRED" | b"BEGIN IMMEDIATE" | b"BEGIN EXCLUSIVE"
-                if has_symbol(&IS_PYTHON, c"Py_Initialize") =>
-            {
+            b"BEGIN" if has_autocommit_option() => Self::MayBeginByItself(OwnBegin::AfterEnd),
+            b"BEGIN " | b"BEGIN DEFERRED" | b"BEGIN IMMEDIATE" | b"BEGIN EXCLUSIVE" if is_python() => {
                 Self::MayBeginByItself(OwnBegin::BeforeChange)
             }
             _ => Self::Sound,
         }
+    }
+
+    /// The worst that this process's drivers may do, for a transaction that was open before the file was.
+    pub fn of_unheard() -> Self {
+        if is_php() || is_node() || has_autocommit_option() { Self::NeedsLateRollback } else { Self::Sound }
     }
 
     /// Whether its transactions must write under the lock, so that no conflict fails their `COMMIT`.
@@ -61,6 +55,27 @@ impl Habit {
     pub fn needs_late_rollback(self) -> bool {
         matches!(self, Self::NeedsLateRollback | Self::NeverBeginsAgain)
     }
+}
+
+fn is_php() -> bool {
+    static KNOWN: OnceLock<bool> = OnceLock::new();
+    has_symbol(&KNOWN, c"zend_execute")
+}
+
+fn is_node() -> bool {
+    static KNOWN: OnceLock<bool> = OnceLock::new();
+    has_symbol(&KNOWN, c"napi_create_function")
+}
+
+pub fn is_python() -> bool {
+    static KNOWN: OnceLock<bool> = OnceLock::new();
+    has_symbol(&KNOWN, c"Py_Initialize")
+}
+
+/// Both that function and `autocommit=False` came with Python 3.12.
+fn has_autocommit_option() -> bool {
+    static KNOWN: OnceLock<bool> = OnceLock::new();
+    has_symbol(&KNOWN, c"PyErr_GetRaisedException")
 }
 
 #[allow(unsafe_code)]

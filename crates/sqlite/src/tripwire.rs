@@ -15,7 +15,7 @@ use pagefold_callbacks::StatementView;
 use crate::api::Api;
 use crate::database::Database;
 use crate::host::{self, Statement};
-use crate::internals::{Internals, SpareHook};
+use crate::internals::{self, Internals, SpareHook};
 use crate::{ffi, file, trace};
 
 /// The one address of our handler. A function may have several.
@@ -51,7 +51,7 @@ pub unsafe fn insist_on_resets(api: Api, db: *mut ffi::Db) -> bool {
 }
 
 /// Sets the authorizer, unless the application has its own. The caller must hold the mutex of a connection that is opening a
-/// file. At other times SQLite may have put the application's aside.
+/// file, or runs no statement. At other times SQLite may have put the application's aside.
 pub unsafe fn watch_preparations(api: Api, db: *mut ffi::Db) {
     let (place, hook) = (Internals::of(api).spare_hook(SpareHook::Authorizer), on_prepare as *const ());
     // SAFETY: the hook takes the connection as its context, and our library is never unloaded.
@@ -69,11 +69,19 @@ pub unsafe fn watch_resets(api: Api, db: *mut ffi::Db, is_wanted: bool) {
 
 type Text = *const c_char;
 
-unsafe extern "C" fn on_prepare(db: *mut ffi::Db, _: c_int, _: Text, _: Text, _: Text, _: Text) -> c_int {
+unsafe extern "C" fn on_prepare(
+    db: *mut ffi::Db,
+    action: c_int,
+    _: Text,
+    _: Text,
+    _: Text,
+    _: Text,
+) -> c_int {
     // SAFETY: SQLite passes the connection that it was given, and holds its mutex.
     unsafe {
         let api = Internals::by_spare_hook(SpareHook::Authorizer, db);
         api.filter(|api| !is_armed(*api, db)).inspect(|api| listen_again(*api, db));
+        api.inspect(|api| internals::note_preparation(*api, db, action));
     }
     ffi::OK
 }

@@ -236,6 +236,55 @@ def no_lone_write_is_confirmed_in_a_failed_transaction_that_the_program_has_begu
             assert failure_of(db, ADD) == 0
 
 
+def a_scripts_begin_never_passes_for_the_drivers():
+    """The write that follows it is in the cache, and the driver has begun with the same words before."""
+    kinds = cases.Kind.PLAIN, cases.Kind.LOGGED, cases.Kind.GUARDED
+    for kind, level in itertools.product(kinds, ("", "DEFERRED", "IMMEDIATE", "EXCLUSIVE")):
+        with clients(LOG, kind) as (db, other):
+            db.isolation_level = level
+            assert cases.succeeds_soon(db, ADD, "COMMIT")
+            db.isolation_level = None
+            db.executescript(f"BEGIN {level}")
+            assert failure_of(db, ADD) == 0
+            fail_a_read(db)
+            assert all(failure_of(db, ADD) for _ in range(4)), (kind, level)
+            db.rollback()
+            assert failure_of(db, ADD) == 0 and added(other) == 2
+
+
+def a_scripts_begin_does_not_pass_for_the_drivers_in_plain_mode_either():
+    in_plain_mode("a_scripts_begin_never_passes_for_the_drivers")
+
+
+def an_applications_authorizer_is_obeyed_beside_ours_and_after_a_detach():
+    with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
+        db.execute("ATTACH ? AS attached", [f"file:{cases.new_database(LOG)}?vfs=pagefold&token=other"])
+        db.execute("CREATE TABLE secret(n)")
+        db.set_authorizer(lambda _, table, *rest: sqlite3.SQLITE_DENY if table == "secret" else sqlite3.SQLITE_OK)
+        for step, sql in enumerate((ADD, "BEGIN", ADD, "COMMIT", "DETACH attached")):
+            assert failure_of(db, sql) == 0 and failure_of(db, f"SELECT n + {step} FROM secret") == sqlite3.SQLITE_AUTH
+
+
+def a_program_that_never_rolls_back_recovers_though_each_job_has_a_definition():
+    def job(db, *statements):
+        with suppress(sqlite3.Error):
+            return failure_of(db, *statements) == 0 and db.commit() is None
+        return False
+
+    ensure, add_with = "CREATE TABLE IF NOT EXISTS log(n)", "WITH one(n) AS (SELECT 1) INSERT INTO log(n) SELECT n FROM one"
+    jobs = (ensure, ADD, ADD), (ADD, add_with), (ADD, "CREATE TABLE more(n)", "DROP TABLE more", ADD)
+    for kind, statements in itertools.product((cases.Kind.PLAIN, cases.Kind.LOGGED, cases.Kind.ATTACHED), jobs):
+        with clients(LOG, kind) as (db, other):
+            db.isolation_level = ""
+            statements = [sql.replace("EXISTS log", "EXISTS attached.log") if kind is cases.Kind.ATTACHED else sql for sql in statements]
+            assert failure_of(db, ADD) == 0
+            fail_a_read(db)
+            # This one would be saved by itself, so it must not seem to be.
+            assert all(failure_of(db, "CREATE TABLE IF NOT EXISTS lone(n)") for _ in range(3)), kind
+            saved = [job(db, *statements) for _ in range(5)]
+            assert saved[2:] == [True] * 3 and added(other) == 2 * sum(saved), (kind, statements, saved)
+
+
 def queries_do_not_grow_stale_in_a_failed_transaction_that_is_never_rolled_back():
     with clients(LOG) as (db, other):
         db.isolation_level = ""
@@ -284,6 +333,44 @@ def nothing_is_saved_after_the_release_of_an_unheard_savepoint_in_a_failed_trans
             db.set_trace_callback(len)
             assert failure_of(db, "SAVEPOINT item") == 0
             go_on(db, other, end)
+
+
+def only_its_own_end_lets_a_program_out_of_a_failed_transaction_whatever_went_unheard():
+    """The program catches every error. Its callback is set before any of its statements, and the outage comes after any write."""
+    shapes = (
+        ("BEGIN", "SAVEPOINT item", ADD, "RELEASE item", ADD, "SAVEPOINT item", ADD, "RELEASE item", ADD, "COMMIT"),
+        ("SAVEPOINT top", "SAVEPOINT [an item]", ADD, 'RELEASE "An Item"', ADD, "SAVEPOINT b", ADD, "RELEASE b", ADD, "RELEASE top"),
+        ("SAVEPOINT s", "SAVEPOINT s", "SAVEPOINT b", ADD, "ROLLBACK TO b", ADD, "RELEASE s", ADD, "RELEASE s"),
+    )
+    for work, is_excused in itertools.product(shapes, (False, True)):
+        failing = [at for at, sql in enumerate(work) if sql == ADD]
+        for traced_at, fails_at in itertools.product((0, 1, 2, 3, 5, None), failing[:2]):
+            with clients(LOG) as (db, other):
+                assert failure_of(db, OPEN_QUERY) == 0
+                db.set_progress_handler(int, 1000), db.set_authorizer(lambda *_: 0)
+                if is_excused:
+                    # Only the first transaction that may have gone unheard is busy for that.
+                    db.set_trace_callback(len)
+                    assert failure_of(db, "BEGIN", ADD) & 0xFF == SQLITE_BUSY
+                    db.rollback()
+                story = work, is_excused, traced_at, fails_at
+                for at, sql in enumerate(work):
+                    if at == traced_at:
+                        db.set_trace_callback(len)
+                    code = failure_of(db, sql)
+                    if at == fails_at:
+                        cases.proxy.arm(Fault.OUTAGE, 0)
+                        assert failure_of(db, FIRST_HALF), story
+                        cases.proxy.disarm()
+                    assert added(other) == 0, (story, at)
+                assert code, story
+                # It needs no rollback.
+                assert any(failure_of(db, work[0], ADD, work[-1]) == 0 for _ in range(3)), story
+                assert added(other) == 1, story
+
+
+def only_its_own_end_lets_a_program_out_in_plain_mode_too():
+    in_plain_mode("only_its_own_end_lets_a_program_out_of_a_failed_transaction_whatever_went_unheard")
 
 
 def an_outage_is_never_taken_for_a_missing_table_or_column():

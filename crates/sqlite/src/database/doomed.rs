@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use pagefold_callbacks::{During, Failure, HostView, Recovery, StatementView};
+use pagefold_callbacks::{During, Failure, HostView, OwnBegin, Recovery, StatementView};
 use pagefold_client::Error;
 
 use super::Database;
@@ -34,7 +34,13 @@ impl Database {
         let habit = statement.sql().filter(|_| host.autocommit() && statement.begins()).map(Habit::of);
         if host.autocommit() {
             self.writer_rule.habit = habit.unwrap_or_default();
-            self.machine.note_opening(host, statement, habit.and_then(Habit::own_begin));
+            // To take the application's for that one would confirm its lone writes, and save none.
+            let source = &mut self.begin_source;
+            let is_sure = |kind: &_| *kind != OwnBegin::BeforeChange || host.has_own_begin(source);
+            let kind = habit.and_then(Habit::own_begin).filter(is_sure);
+            self.machine.note_opening(host, statement, kind);
+        } else if self.transaction == 0 {
+            self.machine.note_driver(Habit::of_unheard().needs_late_rollback());
         }
         match habit {
             Some(habit) => self.machine.note_driver(habit.needs_late_rollback()),

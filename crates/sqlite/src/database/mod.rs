@@ -21,6 +21,7 @@ use crate::costs::StatementCosts;
 use crate::guards::Guards;
 use crate::hearing::Hearing;
 use crate::host::Host;
+use crate::internals::BeginSource;
 use crate::leftover::Leftover;
 use crate::locking::{Beginnings, Named};
 use crate::rerun::Rerun;
@@ -120,6 +121,7 @@ pub struct Database {
     /// What the open transaction has asked for.
     pub named: Named,
     beginnings: Beginnings,
+    begin_source: BeginSource,
     /// Rises with each transaction that is heard to begin.
     pub transaction: u64,
     /// Whether a package wants to know of any that ends unsaved.
@@ -137,6 +139,7 @@ impl Database {
             writer_rule: WriterRule::new(connection.writers()),
             named: Named::Nothing,
             beginnings: Beginnings::default(),
+            begin_source: BeginSource::default(),
             transaction: 0,
             is_watched: false,
             unsaved_transaction: None,

@@ -8,7 +8,7 @@ use crate::attached::PADDED;
 use crate::file::{Contents, is_applications_statement};
 use crate::hearing;
 use crate::host::{Host, Statement};
-use crate::{ffi, obstacle, purpose};
+use crate::{ffi, obstacle, purpose, runtime};
 
 const UNHEARD_SPELL: &str = "the trace callback was replaced inside a transaction on a database that is attached to one \
     with no file, so its snapshot may be out of date; roll back, and set the callback between transactions";
@@ -16,6 +16,7 @@ const UNHEARD_SPELL: &str = "the trace callback was replaced inside a transactio
 impl Database {
     /// Sees to it that statements are heard from now on, though the application may have replaced our trace callback.
     pub fn listen_again(&mut self) {
+        self.watch_begins(false);
         if let Some(host) = self.host.filter(Host::listen_again) {
             self.dry_runs.follows_relayed = false;
             // Only a cursor keeps a snapshot from one transaction to the next.
@@ -32,6 +33,14 @@ impl Database {
                 // So the statement comes to the file for its pages.
                 host.release_memory();
             }
+        }
+    }
+
+    /// Sees to it that Python's own `BEGIN` can be told, though the application may have set or removed an authorizer.
+    fn watch_begins(&mut self, has_ended: bool) {
+        if let Some(host) = self.host.filter(|_| runtime::is_python()) {
+            let is_idle = has_ended && is_applications_statement() && host.running().next().is_none();
+            host.watch_begins(&mut self.begin_source, is_idle);
         }
     }
 
@@ -226,6 +235,7 @@ impl Database {
         }
         match event {
             Event::End => {
+                self.watch_begins(true);
                 self.image = None;
                 self.blank_at.take_if(|id| *id == statement.id());
                 if self.interrupted.take_if(|id| *id == statement.id()).is_some() {
@@ -320,7 +330,11 @@ impl Database {
             self.before_interrupting_one(&host, statement, Failure::of(&error, During::Read));
             return true;
         }
-        if let Some(failure) = self.refusal_of_first_page(&host, statement) {
+        // A write to this file alone is refused as it takes its lock.
+        let may_go_elsewhere =
+            || event == Event::Start && statement.writes() && host.others().next().is_some();
+        let lone_write = || may_go_elsewhere().then(|| self.machine.check_rolled_back(&host).err())?;
+        if let Some(failure) = lone_write().or_else(|| self.refusal_of_first_page(&host, statement)) {
             if host.is_sure_to_hear_end() && statement.set_failure(Some(failure.code)) {
                 self.failing = Some(statement.id());
                 self.machine.note_refusal(&host, &failure);

@@ -16,6 +16,7 @@
 //! - Ways to fail a statement as it starts, and to keep `BEGIN IMMEDIATE` from `temp` (`program`).
 //! - A way to fail a `COMMIT` that comes to no file and to no callback (`violations`).
 //! - A way to give a failed look at the schema as the error of a statement that is being prepared (`preparation`).
+//! - The savepoints that are open (`savepoints`), and where the text of a `BEGIN` lay (`begin_source`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
 //!
 //! `structs` declares the fields that are read. None is believed until `proof` has held it against the public functions,
@@ -23,6 +24,7 @@
 //! journal/own-instructions.md has the reasons, and the alternatives.
 
 mod activity;
+mod begin_source;
 mod counters;
 mod hooks;
 mod interruption;
@@ -34,6 +36,7 @@ mod program;
 mod progress;
 mod proof;
 mod releases;
+mod savepoints;
 mod spare_hook;
 mod structs;
 mod trace_hook;
@@ -45,6 +48,7 @@ use std::sync::OnceLock;
 
 use pagefold_client::Obstacle;
 
+pub use self::begin_source::{BeginSource, note_preparation};
 pub use self::counters::Counters;
 pub use self::length::change_data_version;
 pub use self::pager::Pager;
@@ -53,6 +57,7 @@ pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;
 pub use self::releases::{certificate, certified_by_operator};
+pub use self::savepoints::savepoints;
 pub use self::spare_hook::SpareHook;
 pub use self::trace_hook::Hook;
 pub use self::violations::forbid_commit;
@@ -72,7 +77,7 @@ const SWITCH: &str = "PAGEFOLD_SQLITE_INTERNALS";
 enum Setting {
     On,
     /// Only what keeps a failure from going unnoticed, and each part only once it is needed: the trace callback, the profile
-    /// callback, the count that fails a lost commit, and the error of a preparation.
+    /// callback, the count that fails a lost commit, the error of a preparation, and the savepoints.
     Off,
     /// None, so such a connection is refused.
     Never,
@@ -91,6 +96,8 @@ pub struct Internals {
     interruption: Option<interruption::Place>,
     violations: OnceLock<Option<violations::Place>>,
     preparation: OnceLock<Option<preparation::Place>>,
+    savepoints: OnceLock<Option<savepoints::Place>>,
+    begin_source: OnceLock<Option<begin_source::Place>>,
     /// Where the profile callback is, if that was proved later than the other hooks would have been.
     late_profile_hook: OnceLock<Option<spare_hook::Place>>,
     has_data_version: bool,
@@ -256,6 +263,21 @@ impl Internals {
         prove_once(&self.preparation, api, preparation::Place::find)
     }
 
+    /// The same for its savepoints.
+    fn savepoints(&self, api: Api) -> Option<savepoints::Place> {
+        prove_once(&self.savepoints, api, savepoints::Place::find)
+    }
+
+    /// The same for the text of that statement.
+    fn begin_source(&self, api: Api) -> Option<begin_source::Place> {
+        prove_once(&self.begin_source, api, |it| begin_source::Place::find(it, self.preparation(api)?))
+    }
+
+    /// As [`Self::begin_source`], but it proves nothing.
+    fn proved_begin_source(&self) -> Option<begin_source::Place> {
+        *self.begin_source.get()?
+    }
+
     /// How to take back an interruption, if that is known.
     pub fn interruption(&self) -> Option<interruption::Place> {
         self.interruption
@@ -297,6 +319,8 @@ impl Internals {
             interruption: scratch.as_ref().and_then(interruption::Place::find),
             violations: OnceLock::new(),
             preparation: OnceLock::new(),
+            savepoints: OnceLock::new(),
+            begin_source: OnceLock::new(),
             late_profile_hook: OnceLock::new(),
             has_data_version: scratch
                 .as_ref()

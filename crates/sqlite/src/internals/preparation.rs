@@ -15,7 +15,7 @@ use crate::query::Scratch;
 
 /// The first fields of a `Parse`.
 #[repr(C)]
-struct Parse {
+pub(super) struct Parse {
     db: *mut ffi::Db,
     message: *mut c_char,
     statement: *mut ffi::Stmt,
@@ -50,13 +50,13 @@ impl Place {
     }
 
     /// The connection must be of the SQLite in which this was found, and the caller must hold its mutex.
-    unsafe fn parse(self, db: *mut ffi::Db) -> *mut Parse {
+    pub(super) unsafe fn parse(self, db: *mut ffi::Db) -> *mut Parse {
         // SAFETY: all connections of one SQLite have one layout.
         ptr::with_exposed_provenance_mut(unsafe { word(db, self.0) })
     }
 }
 
-type Text = *const c_char;
+pub(super) type Text = *const c_char;
 
 unsafe extern "C" fn look(search: &Search, action: c_int, _: Text, _: Text, _: Text, _: Text) -> c_int {
     const READ: c_int = 20;

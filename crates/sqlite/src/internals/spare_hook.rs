@@ -45,6 +45,17 @@ impl Place {
         }
     }
 
+    /// The function and its context, whoever has set them.
+    pub unsafe fn get(self, db: *mut ffi::Db) -> [usize; 2] {
+        // SAFETY: the place has been proved.
+        unsafe { self.within(db).read() }
+    }
+
+    pub unsafe fn set(self, db: *mut ffi::Db, hook: [usize; 2]) {
+        // SAFETY: the place has been proved.
+        unsafe { self.within(db).write(hook) }
+    }
+
     /// The connection may be of another SQLite.
     pub unsafe fn has_ours(self, db: *mut ffi::Db) -> bool {
         // SAFETY: in every release the words are well within a connection.
