@@ -21,6 +21,8 @@ pub struct Dated {
     pub date: Timestamp,
     /// The least that the owner's stopwatch showed by then, in milliseconds.
     pub not_before: u64,
+    /// What the writer had last been told that it showed. That is before the date even if the stopwatch has since stood still.
+    pub told: u64,
     /// Whose clock it is, if the writer knows.
     pub machine: Option<Machine>,
 }

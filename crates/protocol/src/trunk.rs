@@ -253,7 +253,9 @@ impl StopwatchOffset {
 
     /// Its writer's date.
     pub fn dated(self, dated: Dated) -> Dated {
-        Dated { not_before: self.millis(dated.not_before), ..dated }
+        // The relay's stopwatch runs on while the owner's machine is frozen.
+        let told = self.millis(dated.told).min(self.owners.millis);
+        Dated { not_before: self.millis(dated.not_before), told, ..dated }
     }
 
     /// Both stopwatches round down, which can put the relay's back by a millisecond.

@@ -323,13 +323,18 @@ impl TransactionContext<'_> {
         let mut deadline =
             network.deadline().with_work(network.timeout.saturating_mul(parts_cut_off(file, plan)));
         let request = match self.read_stopwatch(attempt.snapshot, &mut deadline) {
-            Ok(reading) if self.session.remote.version() >= ProtocolVersion::V7 => {
+            Ok((told, reading)) if self.session.remote.version() >= ProtocolVersion::V7 => {
                 // After the stopwatch, so that a pause in between only makes the date less exact.
                 let date = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
-                let dated = Dated { date, not_before: reading.millis, machine: self.session.process.machine };
+                let dated = Dated {
+                    date,
+                    not_before: reading.millis,
+                    told: told.millis,
+                    machine: self.session.process.machine,
+                };
                 Request::CommitDated(commit, conditions.into(), reading.after(*life), dated)
             }
-            Ok(reading) => Request::CommitBy(commit, conditions.into(), reading.after(*life)),
+            Ok((_, reading)) => Request::CommitBy(commit, conditions.into(), reading.after(*life)),
             Err(error) => return Ok(Outcome::Failed(error)),
         };
         let sent = Instant::now();
@@ -349,11 +354,15 @@ impl TransactionContext<'_> {
         }
     }
 
-    /// The least that the owner's stopwatch shows. No attempt leaves without it, since that would never expire.
-    fn read_stopwatch(&mut self, snapshot: Version, deadline: &mut Deadline) -> Result<Reading, Error> {
+    /// What the owner's stopwatch last showed, and the least that it shows now. No attempt leaves without it, since that would never expire.
+    fn read_stopwatch(
+        &mut self,
+        snapshot: Version,
+        deadline: &mut Deadline,
+    ) -> Result<(Reading, Reading), Error> {
         loop {
-            if let Some(reading) = self.session.remote.stopwatch(deadline)? {
-                return Ok(reading);
+            if let Some((told, heard)) = self.session.remote.stopwatch(deadline)? {
+                return Ok((told, told.after(heard.elapsed())));
             }
             deadline.check(|| "the owner has not shown its stopwatch".into())?;
             // Any answer brings it, except that a server of 0.1.0 leaves it out for a claim.

@@ -112,9 +112,9 @@ impl Link {
         self.identity.server
     }
 
-    /// The least that the server's stopwatch shows now, if it has told of one.
-    pub fn stopwatch(&self) -> Option<Reading> {
-        lock(&self.state).stopwatch.map(|(reading, heard)| reading.after(heard.elapsed()))
+    /// What the server's stopwatch last showed, and a time after that, if it has told of one.
+    pub fn stopwatch(&self) -> Option<(Reading, Instant)> {
+        lock(&self.state).stopwatch
     }
 
     /// The latest list of a database's relays that has come since the last call.

@@ -89,6 +89,11 @@ impl Objection {
         self.is_provisional() && named > i128::from(made.0) + AGREEMENT.as_micros() as i128
     }
 
+    /// No commit that it is about is dated before this, if its writers are ahead.
+    pub fn earliest_date(self) -> Timestamp {
+        Timestamp(self.first.wrapping_add_signed(self.course).saturating_sub(AGREEMENT.as_micros() as u64))
+    }
+
     /// Whether both are against the same course.
     pub fn shares_course(self, other: Self) -> bool {
         self.boot == other.boot && u128::from(self.course.abs_diff(other.course)) < AGREEMENT.as_micros() / 5
@@ -111,6 +116,8 @@ impl Objection {
 struct Confirmation {
     source: Source,
     look: Look,
+    /// A count that had been passed when the other machine read its clock. Its word may have lain unread through a freeze.
+    read_after: u64,
 }
 
 impl Confirmation {
@@ -141,14 +148,14 @@ impl Confirmation {
 pub struct Confirmations(Vec<Confirmation>);
 
 impl Confirmations {
-    pub fn add(&mut self, source: Source, look: Look) {
+    pub fn add(&mut self, source: Source, look: Look, read_after: u64) {
         self.retract(source);
         let is_of_kind =
             |it: &Confirmation| std::mem::discriminant(&it.source) == std::mem::discriminant(&source);
         if self.0.iter().filter(|it| is_of_kind(it)).count() == MOST_OF_A_KIND {
             self.0.remove(self.0.iter().position(is_of_kind).expect("there are several"));
         }
-        self.0.push(Confirmation { source, look });
+        self.0.push(Confirmation { source, look, read_after });
     }
 
     /// A clock that disagrees no longer bears the date out. Says whether it did.
@@ -159,6 +166,7 @@ impl Confirmations {
     /// What is left of an objection after the confirmations since. One that bears the owner out against the writers overturns it.
     ///
     /// If the writers are contradicted both before and after, it does not matter that all other dates have stepped in between.
+    /// Writers that are ahead may tell of a freeze, and so only a clock that was read after their commits speaks against them.
     pub fn weigh(&self, mut objection: Objection) -> Option<Objection> {
         for later in self.0.iter().filter(move |it| it.look.count >= objection.last) {
             // The lead is only the least that it can be, and each freeze adds to the true course.
@@ -166,7 +174,12 @@ impl Confirmations {
                 objection.lead > 0 && later.look.course() >= objection.course.saturating_add(objection.lead);
             match later.allows(&objection) {
                 Some([false, _]) if may_have_thawed => objection.was_outweighed = false,
-                Some([owner, false]) if owner || objection.was_outweighed => return None,
+                Some([owner, false]) if owner || objection.was_outweighed => {
+                    if objection.lead < 0 || later.read_after >= objection.last {
+                        return None;
+                    }
+                    objection.first = objection.first.max(later.read_after);
+                }
                 Some([_, true]) => objection.was_outweighed = false,
                 Some(_) | None => {}
             }
@@ -200,7 +213,7 @@ impl Confirmations {
 
     /// A time by which a count had been passed, if the date has been confirmed since.
     pub fn passed(&self, count: u64, is_local: bool) -> Option<Timestamp> {
-        let first = self.0.iter().find(|it| it.look.count >= count && it.speaks_against(is_local))?;
+        let first = self.0.iter().find(|it| it.read_after >= count && it.speaks_against(is_local))?;
         Some(Timestamp(first.look.date.0.saturating_add(first.slack(first.look.count))))
     }
 }

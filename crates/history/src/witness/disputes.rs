@@ -23,6 +23,8 @@ pub struct Testimony {
     pub source: Source,
     pub earliest: Timestamp,
     pub latest: Timestamp,
+    /// A count of the owner's that the writer had been told of when it read its clock.
+    pub read_after: u64,
 }
 
 /// What has come of a writer's clock that disagrees with the owner's.
@@ -43,7 +45,7 @@ impl Testimony {
             return Some(lead.clamp(-i128::from(i64::MAX), i64::MAX.into()) as i64);
         }
         if now.date <= after(self.earliest, AGREEMENT) && self.latest <= after(now.date, AGREEMENT) {
-            confirmations.add(self.source, now);
+            confirmations.add(self.source, now, self.read_after);
         }
         None
     }
@@ -222,7 +224,14 @@ impl Judge {
     /// Ends the disputes that have been decided since, and begins those whose confirmation has been retracted.
     pub fn review(&mut self, confirmations: &Confirmations) {
         let weigh = |it: &Dispute| match it.objection {
-            Some(objection) => Some(Dispute { objection: Some(confirmations.weigh(objection)?), ..*it }),
+            Some(whole) => {
+                let left = confirmations.weigh(whole)?;
+                let dispute = Dispute { objection: Some(left), ..*it };
+                match left.earliest_date() > whole.earliest_date() {
+                    true => dispute.within(left.earliest_date(), Timestamp(u64::MAX)),
+                    false => Some(dispute),
+                }
+            }
             None => Some(*it),
         };
         self.outweighed = self.outweighed.iter().filter_map(weigh).collect();

@@ -9,7 +9,7 @@ mod disputes;
 mod sweep;
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagefold_format::{DatabaseId, Timestamp, Version, words};
 use parking_lot::Mutex;
@@ -34,6 +34,8 @@ pub struct WriterDate {
     pub not_before: Instant,
     /// And no later than this.
     pub not_after: Instant,
+    /// It had had word from this server after this time. Unlike `not_before`, that holds across a freeze of this machine.
+    pub told: Instant,
     /// Its machine, if that is known to be another than this one.
     pub machine: Option<u64>,
 }
@@ -64,10 +66,10 @@ impl Shared {
 pub struct OtherServers<'a>(pub &'a Archive);
 
 impl OtherServers<'_> {
-    /// Takes note that a machine's clock has just been seen to be within [`AGREEMENT`] of the date.
-    pub fn confirm(&self, machine: u64) {
+    /// Takes note that a machine's clock has just been seen to be within [`AGREEMENT`] of the date, by a report of at most this age.
+    pub fn confirm(&self, machine: u64, age: impl FnOnce() -> Duration) {
         let now = look(self.0);
-        self.0.witnesses.confirmations.lock().add(Source::Server(machine), now);
+        self.0.witnesses.confirmations.lock().add(Source::Server(machine), now, count_before(now, age()));
     }
 
     /// Takes note that it has been seen not to be. Says whether it had confirmed the date.
@@ -95,6 +97,11 @@ fn look(archive: &Archive) -> Look {
             return Look { boot: archive.witnesses.boot, count: before, date };
         }
     }
+}
+
+/// A count that had been passed so long before a look. That is by the steady clock, which may have been slewed meanwhile.
+fn count_before(now: Look, age: Duration) -> u64 {
+    now.count.saturating_sub(micros(age + age / 8))
 }
 
 /// What one owner has of its database's disputes.
@@ -129,8 +136,9 @@ impl Writers<'_> {
         let earliest = after(writer.date, writer.not_after.elapsed());
         let now = look(archive);
         let latest = after(writer.date, writer.not_before.elapsed()).max(earliest);
-        let testimony =
-            Testimony { source: writer.machine.map_or(Source::Local, Source::Writer), earliest, latest };
+        let (source, read_after) =
+            (writer.machine.map_or(Source::Local, Source::Writer), count_before(now, writer.told.elapsed()));
+        let testimony = Testimony { source, earliest, latest, read_after };
         if !(archive.options.may_dispute)() {
             let lead = testimony.compare(now, &mut archive.witnesses.confirmations.lock())?;
             return Some(Disagreement { lead, is_disputed: false });

@@ -21,6 +21,8 @@ enum Wrong {
     Owners,
     /// The same, but it is paused with its oscillator, so that nothing on it shows a step.
     FrozenOwners,
+    /// The same, and a commit from before the pause is heard after the first one since.
+    OvertakenOwners,
     /// One writer at a time.
     Writers,
     /// Each commit names any date and any machine.
@@ -108,7 +110,9 @@ fn compare_servers(servers: &mut [Machine], now: i64) {
         if is_due {
             let near =
                 Vec::from_iter(others().filter(|(_, error)| (**error - server.error).abs() < 200 * MILLI));
-            near.iter().for_each(|(other, _)| server.confirmations.add(Source::Server(*other as u64), look));
+            near.iter().for_each(|(other, _)| {
+                server.confirmations.add(Source::Server(*other as u64), look, look.count)
+            });
             server.compared = Some((now + if near.is_empty() { 20 } else { 120 } * SECOND, look.course()));
         }
     }
@@ -135,7 +139,7 @@ fn history(
             }
         }
         now += rng.i64(1..10 * SECOND);
-        let mut has_thawed = false;
+        let (mut has_thawed, before) = (false, (now, servers[owner].look(now)));
         if rng.u8(..100) < if is_any_wrong { 10 } else { 2 } {
             servers.iter_mut().for_each(|it| it.error = rng.i64(-20 * MILLI..20 * MILLI));
             writers.iter_mut().for_each(|it| *it = rng.i64(-20 * MILLI..20 * MILLI));
@@ -148,7 +152,7 @@ fn history(
             if is_any_wrong && matches!(wrong, Wrong::Owners | Wrong::Both) {
                 servers[owner].error = error(rng);
             }
-            if is_any_wrong && wrong == Wrong::FrozenOwners {
+            if is_any_wrong && matches!(wrong, Wrong::FrozenOwners | Wrong::OvertakenOwners) {
                 let pause = error(rng).abs().min(100 * SECOND);
                 servers[owner].error = -pause;
                 servers[owner].miss(pause);
@@ -192,17 +196,25 @@ fn history(
         let confirmations = &mut servers[owner].confirmations;
         judge.hear(
             (Timestamp(dated as u64), look),
-            Testimony { source, earliest, latest },
+            Testimony { source, earliest, latest, read_after: look.count - delays[1] as u64 },
             confirmations,
             || false,
         );
+        commits.push(Made { at: now, dated, delay: delays[0] + delays[1] });
+        if has_thawed && !fails_over && wrong == Wrong::OvertakenOwners {
+            let ((sent, told), source) = (before, Source::Writer(rng.u64(..writers.len() as u64)));
+            let [earliest, latest] = [sent, sent + MILLI].map(|it| Timestamp(it as u64));
+            let testimony = Testimony { source, earliest, latest, read_after: told.count - MILLI as u64 };
+            dated += 1;
+            judge.hear((Timestamp(dated as u64), look), testimony, confirmations, || false);
+            commits.push(Made { at: now, dated, delay: now - sent });
+        }
         if judge.disputes().revision > logged.revision {
             logged = judge.disputes().clone();
         }
         // A fold saves it.
         reached = if rng.u8(..10) == 0 { judge.reached() } else { reached };
         assert!(logged.times().len() <= MOST);
-        commits.push(Made { at: now, dated, delay: delays[0] + delays[1] });
     }
     if fails == Fails::Answered && judge.wants_confirmation() {
         servers[owner].compared = None;
@@ -249,7 +261,7 @@ fn right_clocks_cost_no_time() {
 
 #[test]
 fn one_wrong_clock_at_a_time_gives_no_wrong_answer() {
-    for wrong in [Wrong::Owners, Wrong::FrozenOwners, Wrong::Either] {
+    for wrong in [Wrong::Owners, Wrong::FrozenOwners, Wrong::OvertakenOwners, Wrong::Either] {
         for (servers, writers) in SHAPES {
             for fails in [Fails::Answered, Fails::AtOnce] {
                 let counts = sweep(wrong, fails, servers, writers);
@@ -285,4 +297,32 @@ fn most_wrong_answers_are_refused_under_two_wrong_clocks() {
         let counts = sweep(Wrong::Both, Fails::Answered, servers, writers);
         assert!(counts.wrong < counts.wrong_without / 4);
     }
+}
+
+/// Each commit is when it is heard, how far its writer is ahead, and the last count that this had been told.
+fn is_disputed_after(commits: &[(i64, i64, i64)], time: i64) -> bool {
+    let look =
+        |count| Look { boot: 0, count: (START + count) as u64, date: Timestamp((START + count) as u64) };
+    let (mut judge, mut confirmations) =
+        (Judge::new(Disputes::default(), Timestamp(0), look(0)), Confirmations::default());
+    for &(heard, ahead, told) in commits {
+        let (source, shown) = (Source::Writer(ahead as u64), look(heard + ahead).date);
+        let testimony = Testimony { source, earliest: shown, latest: shown, read_after: look(told).count };
+        judge.hear((look(heard).date, look(heard)), testimony, &mut confirmations, || false);
+    }
+    judge.disputes().times().iter().any(|it| it.has(look(time).date))
+}
+
+#[test]
+fn only_a_clock_that_was_read_after_a_commit_speaks_against_its_fast_writer() {
+    let fast = (10 * SECOND, 8 * SECOND, 9 * SECOND);
+    assert!(is_disputed_after(&[fast, (10 * SECOND + MILLI, 0, 9 * SECOND)], 15 * SECOND));
+    // It was sent after the thaw, and held up for as long as the freeze had lasted.
+    assert!(is_disputed_after(&[fast, (18 * SECOND, 0, 9 * SECOND)], 15 * SECOND));
+    assert!(!is_disputed_after(&[fast, (11 * SECOND, 0, 10 * SECOND + MILLI)], 15 * SECOND));
+
+    // A writer that never pauses still has its earlier commits overturned.
+    let mut commits = Vec::from_iter((10..20).map(|at| (at * SECOND, 8 * SECOND, 0)));
+    commits.push((19 * SECOND + MILLI, 0, 17 * SECOND));
+    assert!(!is_disputed_after(&commits, 15 * SECOND) && is_disputed_after(&commits, 17 * SECOND));
 }

@@ -24,14 +24,15 @@ pub static DISAGREEMENTS: LazyLock<[Counter; 2]> = LazyLock::new(Default::defaul
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Places a writer's date on this machine's steady clock, as its commit arrives.
-pub fn received(Dated { date, not_before, machine }: Dated) -> Option<WriterDate> {
+pub fn received(Dated { date, not_before, told, machine }: Dated) -> Option<WriterDate> {
     static OWN: LazyLock<Option<Machine>> =
         LazyLock::new(|| Machine::from_boot_id(&read_to_string(Machine::BOOT_ID).ok()?));
     let not_after = Instant::now();
     // The stopwatch rounds down.
-    let under_way = Duration::from_millis((expiry::reading().millis + 1).saturating_sub(not_before));
+    let now = expiry::reading().millis + 1;
+    let at = |millis| not_after.checked_sub(Duration::from_millis(now.saturating_sub(millis)));
     let machine = machine.filter(|theirs| OWN.is_some_and(|own| own != *theirs)).map(|it| it.0);
-    Some(WriterDate { date, not_before: not_after.checked_sub(under_way)?, not_after, machine })
+    Some(WriterDate { date, not_before: at(not_before)?, not_after, told: at(told)?, machine })
 }
 
 /// Holds a commit's time against its writer's date, and raises the alarm if they disagree.

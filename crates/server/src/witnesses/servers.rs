@@ -100,7 +100,7 @@ impl Comparer<'_> {
                     let is_near = lead(date, reported).max(lead(reported, date) + age) <= AGREEMENT;
                     tracing::debug!(server, ahead = ?lead(reported, date), behind = ?lead(date, reported), ?age, "compared clocks");
                     if is_near && !self.ahead.contains_key(&machine(server)) {
-                        OtherServers(self.archive).confirm(machine(server));
+                        OtherServers(self.archive).confirm(machine(server), || looked.elapsed());
                         confirming.insert(machine(server));
                     }
                 }

@@ -96,8 +96,11 @@ impl Remote {
         Poll::Ready(Ok(call))
     }
 
-    /// Finds the owner, and says what its stopwatch shows at least.
-    pub fn stopwatch(&mut self, deadline: &mut Deadline) -> Result<Option<Reading>, Error> {
+    /// Finds the owner, and says what its stopwatch last showed, with a time after that.
+    pub fn stopwatch(
+        &mut self,
+        deadline: &mut Deadline,
+    ) -> Result<Option<(Reading, std::time::Instant)>, Error> {
         loop {
             if let Poll::Ready(way) = self.way_for_snapshot(Self::way_with_claim, deadline) {
                 return way.map(|way| way.link.stopwatch());
