@@ -2,7 +2,7 @@
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster, Manage};
-use pagefold_protocol::region::{Answer, Request, Step};
+use pagefold_protocol::region::{Answer, Pledge, Request, Step};
 
 use crate::net::{Outcome, Remote, Touch};
 use crate::{Admin, Error, Name};
@@ -17,9 +17,15 @@ impl Admin {
         of_region(response.map_err(Error::Unavailable)??)
     }
 
-    /// Shows a server that `pagefold follow` is running, and says whether it has heard. It fails if that refuses the token.
-    pub fn keep_in_touch(&self, touch: &mut Touch) -> Result<bool, Error> {
-        touch.give(&self.client.process()?.network)
+    /// Shows a server that `pagefold follow` is running. If that has heard, this says whether it awaits a farewell.
+    /// It fails if that refuses the token.
+    pub fn keep_in_touch(&self, touch: &mut Touch, pledge: Pledge) -> Result<Option<bool>, Error> {
+        touch.give(&self.client.process()?.network, pledge)
+    }
+
+    /// Tells a server that `pagefold follow` has ended, and says whether it has heard.
+    pub fn say_farewell(&self, touch: &mut Touch, pledge: Pledge) -> Result<bool, Error> {
+        Ok(touch.say_farewell(&self.client.process()?.network, pledge))
     }
 
     /// Asks the owner of a database, if that still has this name. Without an id, it asks whichever has.

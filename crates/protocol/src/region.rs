@@ -124,6 +124,20 @@ pub enum Request {
     Attest(Attestation),
     /// In a follower: gives what has been attested.
     Attested,
+    /// In a source: promises to say this again, or else [`Request::Farewell`]. Any other end counts as being down, since whatever
+    /// lies between the two can close a connection.
+    Pledge(Pledge),
+    /// Ends that pledge, and the earlier ones with its secret. It needs no token.
+    Farewell(Pledge),
+}
+
+/// The word of one `follow` to one server that it is running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pledge {
+    /// Random for each start of `follow`.
+    pub secret: [u8; 16],
+    /// It rises with each farewell.
+    pub serial: u64,
 }
 
 /// What only a database's owner does.
@@ -180,12 +194,12 @@ pub enum Answer {
     Attested(Option<Attested>),
 }
 
-/// What a `follow` says that has kept in touch with the source, and has not closed its connections since.
+/// What a `follow` says that has kept in touch with the source, and has said no farewell since.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Attestation {
     /// The source's date when this `follow` last listed its databases.
     pub reached: Timestamp,
-    /// How long ago any of its servers last took a [`Request::KeepInTouch`].
+    /// How long ago any of its servers last took a [`Request::Pledge`].
     pub silence: Duration,
 }
 

@@ -47,7 +47,10 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 ProtocolVersion::V7
             }
             Self::Cluster(crate::admin::Cluster::Region(
-                region::Request::Attest(_) | region::Request::Attested,
+                region::Request::Attest(_)
+                | region::Request::Attested
+                | region::Request::Pledge(_)
+                | region::Request::Farewell(_),
             )) => ProtocolVersion::V7,
             Self::CompareVia(..) | Self::Cluster(crate::admin::Cluster::Relays(_)) => ProtocolVersion::V7,
             Self::Manage(_, Manage::SetExactTables(_) | Manage::ExactTables) => ProtocolVersion::V7,

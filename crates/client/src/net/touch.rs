@@ -1,6 +1,6 @@
 //! The signs of life of `pagefold follow` to one server.
 //!
-//! A server takes the end of such a connection for the end of `follow`. So these links are nobody else's, and one that is
+//! A server of 0.1.0 takes the end of such a connection for the end of `follow`. So these links are nobody else's, and one that is
 //! silent is kept open until a later one has been answered.
 
 use std::sync::{Arc, Mutex};
@@ -8,7 +8,8 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use pagefold_protocol::admin::Cluster;
-use pagefold_protocol::{Refusal, Request, region};
+use pagefold_protocol::region::Pledge;
+use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response, region};
 
 use super::Network;
 use super::link::Link;
@@ -34,16 +35,30 @@ impl Touch {
         Self { server, pool: Mutex::default(), used: Vec::new() }
     }
 
-    /// Gives one sign, and says whether the server has taken it. It fails if the server refuses the token.
-    pub(crate) fn give(&mut self, network: &Network) -> Result<bool, Error> {
-        let request = <Request>::Cluster(Cluster::Region(region::Request::KeepInTouch));
-        let Some(link) = self.link(network) else {
-            return Ok(false);
-        };
+    /// Gives one sign. If the server has taken it, this says whether that was as a pledge. It fails if the server refuses the token.
+    pub(crate) fn give(&mut self, network: &Network, pledge: Pledge) -> Result<Option<bool>, Error> {
+        let Some(link) = self.link(network) else { return Ok(None) };
+        let is_pledged = link.version >= ProtocolVersion::V7;
+        let request = if is_pledged { region::Request::Pledge(pledge) } else { region::Request::KeepInTouch };
+        match self.ask(link, request) {
+            Some(Err(Refusal::Denied(why))) => Err(Error::Denied(why)),
+            answer => Ok(matches!(answer, Some(Ok(_))).then_some(is_pledged)),
+        }
+    }
+
+    /// Says whether the server has heard it, or needs none.
+    pub(crate) fn say_farewell(&mut self, network: &Network, pledge: Pledge) -> bool {
+        self.link(network).is_some_and(|link| {
+            link.version < ProtocolVersion::V7
+                || matches!(self.ask(link, region::Request::Farewell(pledge)), Some(Ok(_)))
+        })
+    }
+
+    fn ask(&mut self, link: Arc<Link>, request: region::Request) -> Option<Response> {
         self.used.retain(|it| !Arc::ptr_eq(it, &link));
         self.used.drain(..self.used.len().saturating_sub(MOST_LINKS));
         let id = link.expect();
-        link.send(id, &request).expect("it fits in a frame");
+        link.send(id, &<Request>::Cluster(Cluster::Region(request))).expect("it fits in a frame");
         let response = link.receive(id, Instant::now() + TO_ANSWER).ok().flatten();
         link.forget(id);
         let answer = response.map(|it| it.message);
@@ -53,10 +68,7 @@ impl Touch {
             None => link.retire(),
         }
         self.used.push(link);
-        match answer {
-            Some(Err(Refusal::Denied(why))) => Err(Error::Denied(why)),
-            answer => Ok(matches!(answer, Some(Ok(_)))),
-        }
+        answer
     }
 
     fn link(&self, network: &Network) -> Option<Arc<Link>> {

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::census::{Key, Original, Subject};
 use super::stream::Stream;
-use super::touch::{LastTouch, keep_in_touch};
+use super::touch::{LastTouch, Survivor, keep_in_touch};
 use super::{Pair, is_gone, unexpected};
 use crate::{Cluster, Error};
 
@@ -101,6 +101,7 @@ struct Following {
 pub async fn follow(
     pair: Pair,
     apart: Cluster,
+    survivor: impl Survivor,
     [from, to]: [String; 2],
     show: impl FnMut(Lag),
 ) -> Result<(), Error> {
@@ -141,7 +142,7 @@ pub async fn follow(
     // Before the follower is said to have caught up. If this fails, the chores do it or say why not.
     _ = timeout(TO_COPY_ABSENCES, pair.copy_absences(source.identity)).await;
     let last_touch = LastTouch::default();
-    let touch = keep_in_touch(apart.clone(), last_touch.clone())
+    let touch = keep_in_touch(apart.clone(), last_touch.clone(), survivor)
         .map_err(|error| Error::Refused(format!("cannot start a thread: {error}")))?;
     let (entries, listeners, watched, unsent, counted, outage) = Default::default();
     let (due_turns, blind_turns) = (Semaphore::new(DUE_TURNS), Semaphore::new(BLIND_TURNS));
@@ -168,7 +169,7 @@ pub async fn follow(
         }
     };
     if LocalSet::new().run_until(work).await? == Promotion::Partial {
-        // Its connections stay open, so the source takes this for silence.
+        // With no farewell, the source takes this for silence.
         drop(touch);
         this.pair.fence_when_it_answers(&follower).await;
     }

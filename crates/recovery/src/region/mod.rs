@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 pub use self::follow::{Lag, follow};
 pub use self::promote::{Promoted, Word, promote};
 use self::remains::Remains;
+pub use self::touch::{Survivor, say_farewell};
 use crate::{Cluster, Error, Progress};
 
 /// How many databases have their packs copied at a time.

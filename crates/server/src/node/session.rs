@@ -395,16 +395,22 @@ impl ClientSession {
     }
 
     fn answer(&mut self, request: Cluster, counting: Counting, length: usize, mut reply: Reply) {
+        // Its secret has come with an admin's token, which may have ended since.
+        if let Cluster::Region(region::Request::Farewell(pledge)) = request {
+            self.node.region.hear_farewell(pledge);
+            return reply.answer(admin::Answer::Region(region::Answer::Done));
+        }
         let (profile, sought) = Profile::of_cluster(&request);
         if let Err(refusal) = self.admit(None, None, profile, length, &mut reply) {
             return reply.refuse(refusal);
         }
-        if let Cluster::Region(region::Request::KeepInTouch) = request
+        if let Cluster::Region(sign @ (region::Request::KeepInTouch | region::Request::Pledge(_))) = &request
             && let Ok(Requester { grant, .. }) = self.authorization.requester()
             && grant.databases.is_everything()
             && grant.access == Access::Admin
         {
-            self.node.region.hear_follow(self.id);
+            let pledge = if let region::Request::Pledge(pledge) = sign { Some(*pledge) } else { None };
+            self.node.region.hear_follow(self.id, pledge);
             return reply.answer(admin::Answer::Region(region::Answer::Done));
         }
         let line = match sought {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_protocol::Refusal;
-use pagefold_protocol::region::DOWN_AFTER;
+use pagefold_protocol::region::{DOWN_AFTER, Pledge};
 use tokio::time::sleep;
 
 use super::tether::{State, Tether};
@@ -92,10 +92,15 @@ fn followed(group: &Group) -> Key<'_, ()> {
 
 impl Region {
     /// Takes note that `pagefold follow` is on a connection.
-    pub fn hear_follow(&self, peer: PeerId) {
+    pub fn hear_follow(&self, peer: PeerId, pledge: Option<Pledge>) {
         if self.ties.lock().follower.is_some() {
-            self.guard.tether.hear(peer, self.guard.now(), self.guard.lately());
+            self.guard.tether.hear(peer, pledge, self.guard.now(), self.guard.lately());
         }
+    }
+
+    /// Takes note that it has ended, or has lost its token.
+    pub fn hear_farewell(&self, pledge: Pledge) {
+        self.guard.tether.hear_farewell(pledge, self.guard.lately());
     }
 
     /// Takes note that a connection has ended, or has lost its token.

@@ -43,8 +43,8 @@ impl Node {
             Request::KeepLost(lost) => self.keep_name(lost).await?,
             Request::FreeLost(lost) => _ = self.free_if_expected(&lost.name, lost.id).await?,
             Request::Redate(id, at) => self.redate_copy(id, at).await?,
-            // A session answers this itself.
-            Request::KeepInTouch => {}
+            // A session answers these itself.
+            Request::KeepInTouch | Request::Pledge(_) | Request::Farewell(_) => {}
             Request::Heads => return Ok(self.heads().await),
             Request::Reassure(follower, doubt) => {
                 let is_ours = self.region.ties().follower.is_some_and(|it| it.identity == follower);

@@ -1,3 +1,5 @@
+mod survivor;
+
 use std::env;
 use std::time::{Duration, Instant};
 
@@ -7,6 +9,7 @@ use pagefold_recovery::Cluster;
 use pagefold_recovery::region::{Lag, Pair, follow};
 use serde_json::json;
 
+use self::survivor::Child;
 use crate::daemon::{allow_many_files, stop_signal};
 use crate::options::admin;
 use crate::output;
@@ -23,7 +26,8 @@ const MOST_THREADS: usize = 4096;
 /// stays in the foreground, and shows the lag. It can be stopped and started at any time, and ends once `pagefold promote` has run.
 ///
 /// From then on, a source that has been down takes no writes until this has told it that the follower was not promoted.
-/// Nor does one from which this has been cut off for 10 s, or frozen as long.
+/// Nor does one from which this has been cut off for 10 s, or frozen as long. If this is stopped or killed, a child
+/// process tells the source to go on.
 ///
 /// Both clusters need an admin's token for all databases. PAGEFOLD_SOURCE_TOKEN, PAGEFOLD_SOURCE_TOKEN_FILE and
 /// PAGEFOLD_SOURCE_CA are for the source, if it needs others than the follower.
@@ -41,9 +45,15 @@ pub struct Args {
     /// Print a line of JSON each second
     #[arg(long)]
     json: bool,
+    /// Be that child process
+    #[arg(long, hide = true)]
+    as_survivor: bool,
 }
 
-pub fn run(Args { from, replace_diverged, rejoin, json }: Args) -> Result<()> {
+pub fn run(Args { from, replace_diverged, rejoin, json, as_survivor }: Args) -> Result<()> {
+    if as_survivor {
+        return survivor::run(&from);
+    }
     let (mut pair, own) = (pair_with(&from, Duration::MAX)?, Settings::from_env()?.url);
     let apart = Cluster::new(other_region("SOURCE", &from, Duration::MAX)?);
     (pair.replaces_diverged, pair.rejoins) = (replace_diverged, rejoin);
@@ -56,15 +66,18 @@ pub fn run(Args { from, replace_diverged, rejoin, json }: Args) -> Result<()> {
             _ = show(lag, json);
         }
     };
-    block_on(async {
+    let (child, pipe) = Child::start(&from).context("cannot start a child process")?;
+    let outcome = block_on(async {
         let stopped = stop_signal()?;
         tokio::select! {
-            outcome = follow(pair, apart, [from, own], show_some) => outcome?,
+            outcome = follow(pair, apart, pipe, [from, own], show_some) => outcome?,
             () = stopped => return Ok(()),
         }
         output::complain("the follower has been promoted, so there is nothing more to follow");
         Ok(())
-    })
+    });
+    child.await_farewell();
+    outcome
 }
 
 fn show(
