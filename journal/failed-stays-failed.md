@@ -94,6 +94,8 @@ Knex 3.3 catches the error of `COMMIT`, fulfils `trx.commit()`, and rejects a pr
 
 So the promise now holds for Knex, with its assumption that the connection is used again. A program that exits after `await trx.commit()` is still told nothing.
 
+A later look found no sixth way. Knex catches whatever the statement throws, so only a process that ends or waits for ever is not told "yes". To wait out every outage would leave the commit that has lost its lock to a rival, which is the script's case.
+
 ## Tried independently
 
 Three random sweeps failed one request of a program, through the tests' proxy, and compared what it had been told with what was saved.
@@ -104,8 +106,8 @@ and trace callbacks, on Python 3.11 and 3.15. It ran 611 trials before the fixes
 | found | now |
 | --- | --- |
 | Lone writes succeeded unsaved, for good, after an explicit `BEGIN` that was no longer prepared: with no cache, after a long transaction had pushed it out, or from a script. | The driver's `BEGIN` needs a change of rows that is prepared before it and starts next, and must be finalized by then. A bare `BEGIN` is never the one that comes before a change. |
-| `executescript("BEGIN IMMEDIATE")`, followed by a write that is in the cache, makes just the driver's calls. | Left, and in the manual. On a local file such a program loses its lone writes in the same way after a busy error. |
-| With `autocommit=False` the driver begins nothing after a failed `commit()`. Each later write was saved alone, and each later `commit()` failed. That was 29 of 301 trials, and 24 of 254 on 0.1.0. | Those writes are refused until `rollback()`, as PDO's are. Writes to an attached local file are not. |
+| `executescript("BEGIN IMMEDIATE")`, followed by a write that is in the cache, makes just the driver's calls. | [Cured later](#three-programs-that-were-still-saved-in-part). |
+| With `autocommit=False` the driver begins nothing after a failed `commit()`. Each later write was saved alone, and each later `commit()` failed. That was 29 of 301 trials, and 24 of 254 on 0.1.0. | Those writes are refused until `rollback()`, as PDO's are. So, later, were writes to an attached local file. |
 | Such a program that never rolls back does not recover. | Left. To begin a transaction for it would lose the lone writes of any program that sends `BEGIN` with `sqlite3_exec`, which looks the same. |
 | Nor does one under implicit `BEGIN` whose own `BEGIN` had failed, or whose every job has a `CREATE` or a write that starts with `WITH`. | Left, and in the manual. Its `isolation_level` may have become `None`, and those statements may be lone ones. |
 
@@ -115,7 +117,7 @@ and trace callbacks, on Python 3.11 and 3.15. It ran 611 trials before the fixes
 | --- | --- |
 | After the one busy error of an unheard transaction, an inner `RELEASE` succeeded and was taken for the end. Later writes were saved alone, with no fault at all. | A `RELEASE` that succeeds and leaves the transaction open was an inner one, even in a failed transaction. |
 | With no other hook, a `SAVEPOINT` just after a new callback was blamed for the statement before it, and so forgotten. | That failure is forgotten at the new statement. |
-| In the empty transaction, the `RELEASE` of a savepoint that was made unheard fails and ends it. It takes an outage, and a progress handler or plain mode. | Left, and in the manual. It may be the outermost one, and a program that uses only savepoints would then never get out. |
+| In the empty transaction, the `RELEASE` of a savepoint that was made unheard fails and ends it. It takes an outage, and a progress handler or plain mode. | [Cured later](#three-programs-that-were-still-saved-in-part). It may be the outermost one, and a program that uses only savepoints must get out. |
 
 Later writes were saved alone in 47 of 523 trials before, and in 43 of 1,144 after. In plain mode it was 120 of 516, and 112 of 1,132. Every case that was looked at afterwards is of the last kind.
 
@@ -124,6 +126,43 @@ Valgrind found nothing in 96 more. The one wrong error came from a statement tha
 
 **Laravel.** It connects again, and repeats the statement, if a lone statement fails with words such as "Lost connection". In a toy, with a trigger that raised those, that freed a stuck worker.
 It was not built. A file can give SQLite only a code, and a worker that runs nothing but transactions sends no statement to fail.
+
+## Three programs that were still saved in part
+
+**The `RELEASE` of an unheard savepoint.** To take it for the end loses data, and never to do so stops a program that uses only savepoints. But nothing has to be guessed: when the new callback is found, SQLite still has the list of savepoints, and
+knows whether the first has begun the transaction (`internals/savepoints.rs`). From then on that is read before each statement of the transaction. Only the outermost name ends a failed one. A name that is not known fails and ends nothing,
+which also covers an inner `SAVEPOINT` that was refused in the empty transaction. No function gives the list. Where it can't be read, no `RELEASE` ends a failed transaction whose beginning went unheard.
+
+**`executescript("BEGIN IMMEDIATE")`** makes the same calls as the driver, in the same order.
+
+| option | what came of it |
+| --- | --- |
+| No leniency at all, or only for the default text. | It stops the programs that the leniency is for, and a script can have any text. |
+| Trust a connection whose `BEGIN` has once come between a statement's preparation and its first run. | `isolation_level` can become `None` unseen, and `executemany` with no rows prepares without running. |
+| Compare the stacks of the `BEGIN` and of the write. | Inlining and tail calls decide which frames there are. |
+| Take the GIL, find the connection's object and ask it. | It deadlocks with a thread that holds the GIL and waits for the same connection. |
+| **Look where the text lies.** | Chosen, and the only one built (`internals/begin_source.rs`). The driver's is in its own frame or, before Python 3.11, among its constants. No string of a Python program is in either place. |
+
+SQLite has that address only while it prepares, so it is read from the authorizer, and in Python we get in front of the application's. Without that proof a `BEGIN` is the application's. So a program that never rolls back no longer recovers
+under `PAGEFOLD_SQLITE_INTERNALS=off` or `never`, which is the price. A driver is still known by its habits: C code inside Python that did just as it does, from a buffer on its own stack, would be taken for it.
+
+**A write to an attached local file** was refused only if it came to our file. It is now refused as it starts. The script found that PDO had the same fault. It also found that a database which is attached
+inside the transaction, as it always is with `autocommit=False`, never heard the driver's `BEGIN`. Such a file now assumes the worst that the process's language may do.
+
+## Programs that still never recover
+
+A job with a definition or a `WITH` now does. After a change of rows the driver believes in a transaction, so whatever follows waits for `commit()` and may run. A leading `CREATE … IF NOT EXISTS` runs under `query_only`, and so succeeds only if it has nothing to do.
+
+For each of the others there is a second program that makes the same calls, and would lose data by the cure. These were argued, and not built.
+
+| program | the cure | who would lose by it |
+| --- | --- | --- |
+| Its own `BEGIN` has failed, and it leaves later ones to the driver. | Let writes run until `commit()`. | One with `isolation_level=None`, whose writes are lone ones. |
+| Each job starts with a `WITH` that writes. | The same. | One that never commits after such a write, since it need not. |
+| `autocommit=False` | Begin for it after its failed `COMMIT`. Where the text lies would now tell its `BEGIN` from a script's. | One whose `COMMIT` came from setting `autocommit = True`. Its `rollback()` then sends nothing, and its lone writes would never be saved. |
+| Laravel on PHP 8.2, after a fault at `COMMIT` | Let the `COMMIT` succeed, so that PDO clears its flag, and throw through PHP's own C interface. | Any caller in that process which is not PHP's, for which this would be a faked commit. |
+
+0.1.0 freed the first two, by saving the rest of a failed transaction alone. With the third it saved each write alone while every `commit()` failed, as a local file does after a disk's error. A local file stops Laravel in the same way after a busy `COMMIT`.
 
 ## Found by the whole suite
 

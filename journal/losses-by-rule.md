@@ -7,13 +7,16 @@ aebd363 had 37 bold scripts in its known issues, and fixing them case by case ha
 | what | evidence | what is left to try |
 | --- | --- | --- |
 | Knex without our package confirms a commit that a fault has failed. | a script | Nothing that we know: [five attempts](failed-stays-failed.md#knex-without-our-package-still-open). |
-| A tunnel that ends lets `follow` attest that a live source has stopped. | a script | The source could stop at any close without a farewell, at the price of stopping whenever `follow` is killed. |
-| A transaction whose `SAVEPOINT` went unheard can be saved in part. | 43 of 1,144 trials of that scene | No cure was tried. |
-| `executescript("BEGIN IMMEDIATE")` passes for the driver's own. | trials | Drop the leniency for Python's driver, which would stop programs that never roll back. |
-| With `autocommit=False` and no rollback, an attached local file is written alone. | trials | No cure was tried. |
-| A throttled link's first commit can lack an expiry. | reading | Send the stopwatch in `take_claims` too. |
-| A put to a folder whose mount goes and returns during it. | reading | Look for the object after the second look at the mark. |
-| A commit overtakes one of a frozen owner, and ends its dispute. | argument | No cure was tried. |
+
+Seven more were open until last. Each has a test that failed before its cure.
+
+| what | the rule |
+| --- | --- |
+| A tunnel that ended let `follow` attest that a live source had stopped. | [Only a farewell lets the source go on](two-histories.md#a-closed-connection-proves-nothing). |
+| An unheard `SAVEPOINT`, a script's `BEGIN`, and a local file under `autocommit=False`. | [Read what was missed, or refuse](failed-stays-failed.md#three-programs-that-were-still-saved-in-part). |
+| A commit overtook one of a frozen owner, and ended its dispute. | [Only a clock that was read later speaks against a fast writer](two-clocks.md#a-commit-from-before-the-freeze). |
+| A throttled link's first commit could lack an expiry. | Requests reach the session by one path, which shows the stopwatch. A client that has no reading asks for one, as it may have to with a server of 0.1.0. |
+| A put to a folder whose mount went and returned during it. | A change, and a listing that must be whole, go by an open directory. They are repeated unless that is the one with the mark (`store/src/mount.rs`). To look for the object by its path afterwards would only have moved the race. |
 
 Some two dozen further bugs were found by independent trials of the new rules, and fixed. Many had come with the rule, as in earlier rounds.
 Most of those later fixes have had no independent trial of their own.

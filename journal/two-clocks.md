@@ -105,7 +105,20 @@ server watches the reports for as long as it writes. Neither was timed. An idle 
 
 Keeping the provisional dispute unseen until a failover was not built: it gives the wrong answer above in the meantime.
 
-**Left, by argument only.** A commit that was sent just before a freeze confirms the date when it is heard. If it overtakes one that was sent during the freeze, it ends that one's dispute. The next commit disputes nearly the same times again, if there is one.
+### A commit from before the freeze
+
+A commit that was sent just before a freeze agrees with the frozen date. If it was heard after one that was sent during the freeze, it ended that one's dispute. "Later" had meant heard later, and has to mean *read* later.
+
+| option | what came of it |
+| --- | --- |
+| Go by the writer's lower bound for the stopwatch. | The writer adds its own elapsed time to that, so across a freeze it is too high. |
+| Count a confirmation only if its snapshot has the disputed commit. | It needs no new field. But a commit that is sent after the thaw, and held up for as long as the freeze lasted, still agrees with the date. |
+| **Send the reading that the writer had been told.** | Chosen, and the only one built. If that is from after the disputed commit, so is all that the interval rests on. It is about three bytes. |
+
+A server's report counts from the look before the one that found it. A relay gives no later reading than it has itself heard from the owner.
+
+A fast writer that never pauses always has a commit later than any reading, so its dispute would never end. A confirmation therefore also cuts off the part of a dispute that it does come after.
+The cost is that a right writer on an old link may take 5 s longer to overturn a fast one, since that is how often it gets a reading.
 
 ### The changed tests
 

@@ -40,14 +40,22 @@ which we don't edit, recover a backup into a fresh server with `--yes` or with n
 | --- | --- |
 | Two `follow`s. One is cut off, and the other is killed 1, 4, 6, 8 or 12 s later, or is paused, or goes on. And one `follow` that loses only the source's answers. | In all 8 the promotion was refused or the source had stopped. |
 | The token that `follow` shows the source is revoked. | **Two histories, with no word.** The source took the token's end for the end of `follow` and went on, while `follow` took the refusals for silence. Now a `follow` whose token is refused attests nothing until it is heard again (`regions/refused_follow_attests_that_source_has_stopped`). |
-| A tunnel between `follow` and the source is killed. | **Two histories, with no word. This is not cured** (`regions/closed_tunnel_passes_for_stopped_source`). |
+| A tunnel between `follow` and the source is killed. | **Two histories, with no word** (`regions/closed_tunnel_passes_for_stopped_source`). See below. |
 
-The tunnel closes both ends. To the source that is a killed `follow`, and to `follow` it is a killed source. One of the two would have to assume the worse:
+## A closed connection proves nothing
 
-| option | why not |
+The tunnel closes both ends. To the source that is a killed `follow`, and to `follow` it is a killed source. One of the two has to assume the worse:
+
+| option | what came of it |
 | --- | --- |
-| `follow` attests only after silence, and not after a closed connection. | A source whose processes were killed could no longer be promoted without the second option. The recorded checks of the promises do just that. |
-| The source goes on only if `follow` has said goodbye. | Each killed `follow` would stop the first region's writes after 10 s, which 0.1.0 promises that it does not. |
+| `follow` attests only after silence, and not after a closed connection. | A source whose processes were killed could no longer be promoted without the second option. And a tunnel may close only the source's end. |
+| Both ends compare their addresses, and believe a close only on a direct connection. | A firewall can reset that too, and every NAT would count as a tunnel. |
 | The source asks the follower itself. | The clusters never talk to each other, and have no token for it. |
+| The source goes on only if `follow` has said farewell. | Sound, but each killed `follow` would stop the first region's writes, which 0.1.0 promises that it does not. |
+| **The same, and a child process says it.** | Chosen, and the only one built. |
 
-So the attestation assumes that nothing between the two closes their connections, and the manual says so.
+The child reads a pipe that only `follow` can write. Its end comes from the same kernel, so nothing in between can fake it, and it comes after `follow`'s last attestation. The farewell counts only
+if the server has heard that `follow` lately, as a close did. What it costs: a SIGKILL that takes both processes now stops the source after 10 s, as a power loss of that machine always has.
+
+The end of a token had the same fault. The source took it for the end of `follow`, which might never hear of it behind a partition. Now `follow` first stops attesting, and then says farewell itself. That needs no token, since it
+carries a secret that came with one. A server of 0.1.0 still goes by the close, so nothing is attested while the source has one.

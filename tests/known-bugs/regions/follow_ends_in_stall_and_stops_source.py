@@ -1,10 +1,9 @@
 #!/usr/bin/python3
 """A lone source stalls for 8.5 s, and `follow` is killed in the last half second of that. The source then takes no writes until
-an operator gives their word, though "a `follow` that is stopped or killed closes its connections, and stops nothing".
+an operator gives their word, though "a `follow` that is stopped or killed stops nothing".
 
-Cause: `follow` has several connections by then. The end of each but the last is ignored because another is still open. That
-of the last is ignored if it is the first one, whose `sent_after` is over 7.5 s old (server/src/region/tether.rs, `hang_up`).
-It depends on the order in which they are read, so four sources are tried.
+Cause: a farewell counts only after a sign that is known to have been sent in the last 7.5 s, and the one that has lain unread
+is older (server/src/region/tether.rs, `end`).
 
 Control: the stall is 4 s.
 """
@@ -14,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig.by_url import elsewhere, follow, serve
-from rig.processes import kill_tree
+from rig.processes import kill
 from rig.programs import free_address
 from rig.regions import caught_up, make
 from rig.script import CONTROL, give_up, verdict
@@ -29,7 +28,7 @@ for source in sources:
     source.send_signal(signal.SIGSTOP)
 time.sleep(3.5 if CONTROL else 8)
 for following in followings:
-    kill_tree(following)
+    kill(following)
 time.sleep(0.5)
 for source in sources:
     source.send_signal(signal.SIGCONT)
