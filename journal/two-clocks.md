@@ -120,6 +120,9 @@ A server's report counts from the look before the one that found it. A relay giv
 A fast writer that never pauses always has a commit later than any reading, so its dispute would never end. A confirmation therefore also cuts off the part of a dispute that it does come after.
 The cost is that a right writer on an old link may take 5 s longer to overturn a fast one, since that is how often it gets a reading.
 
+The sweep now has such a commit after each freeze. A lone server with one writer gave 3,151 wrong answers in 100,000 without the rule, and all eight rows give none with it. Liars on a lone server bar 2,320 times, where they had barred 2,203.
+No real machine was frozen for this.
+
 ### The changed tests
 
 The sweep's common steps had been given a size that no lie has, which left out the hard case. They have the lies' sizes again: the old rule bars 521 and 523 times there, and the new one none, once servers answer when asked.
