@@ -8,7 +8,7 @@ aebd363 had 37 bold scripts in its known issues, and fixing them case by case ha
 | --- | --- | --- |
 | Knex without our package confirms a commit that a fault has failed. | a script | Nothing that we know: [five attempts](failed-stays-failed.md#knex-without-our-package-still-open). |
 
-Seven more were open until last. Each has a test that failed before its cure.
+Seven more were open until last. Each has a test of its cure.
 
 | what | the rule |
 | --- | --- |

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A tunnel between a running `follow` and the source is killed. `promote --source-is-down` succeeds, and both regions acknowledge
 commits. Control: the tunnel is left alone.
-Cause: it closes both ends, so the source takes `follow` for ended, and `follow` the source (journal/two-histories.md)."""
+Cause: it closes both ends, and the source took `follow` for ended, and `follow` the source (journal/two-histories.md)."""
 
 import subprocess
 import sys
