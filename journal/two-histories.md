@@ -52,10 +52,12 @@ The tunnel closes both ends. To the source that is a killed `follow`, and to `fo
 | Both ends compare their addresses, and believe a close only on a direct connection. | A firewall can reset that too, and every NAT would count as a tunnel. |
 | The source asks the follower itself. | The clusters never talk to each other, and have no token for it. |
 | The source goes on only if `follow` has said farewell. | Sound, but each killed `follow` would stop the first region's writes, which 0.1.0 promises that it does not. |
-| **The same, and a child process says it.** | Chosen, and the only one built. |
+| **The same, and a second process says it.** | Chosen, and the only one built. |
 
-The child reads a pipe that only `follow` can write. Its end comes from the same kernel, so nothing in between can fake it, and it comes after `follow`'s last attestation. The farewell counts only
+That reads a pipe that only `follow` can write. Its end comes from the same kernel, so nothing in between can fake it, and it comes after `follow`'s last attestation. The farewell counts only
 if the server has heard that `follow` lately, as a close did. What it costs: a SIGKILL that takes both processes now stops the source after 10 s, as a power loss of that machine always has.
+At first it was a child of `follow`. The scripts kill a process with its children, as many supervisors do, and one of them then found the source stopped. It is now an orphan.
 
 The end of a token had the same fault. The source took it for the end of `follow`, which might never hear of it behind a partition. Now `follow` first stops attesting, and then says farewell itself. That needs no token, since it
 carries a secret that came with one. A server of 0.1.0 still goes by the close, so nothing is attested while the source has one.
+`regions/old_server_keeps_cut_off_source_going` now accepts that refusal, gives the word, and demands as before that the source has stopped.

@@ -7,7 +7,7 @@ Control: both servers are of this release.
 
 import time
 
-from rig.by_url import elsewhere, follow, must, serve
+from rig.by_url import elsewhere, follow, must, say, serve
 from rig.etcd import etcd
 from rig.network import cut_off, heal
 from rig.processes import kill_tree
@@ -24,7 +24,11 @@ make(new, "shop")
 following = follow(new.url, follower.url, "--json")
 caught_up(following) or give_up(following.said())
 cut_off(old.address, new.address)
-must(follower.url, "promote", "--source-is-down")
+done = say(follower.url, "promote", "--source-is-down")
+if done.returncode != 0:
+    # A tunnel that ends would let the old server go on, so nothing is attested of it. It must have stopped all the same.
+    not CONTROL and "nothing is promoted" in done.stderr or give_up("no clear refusal: " + done.stderr)
+    must(follower.url, "promote", "--source-is-down", "--accept-two-histories")
 # Or else it would fence the source, which this script must now reach.
 kill_tree(following)
 heal()

@@ -276,7 +276,8 @@ def a_program_that_never_rolls_back_recovers_though_each_job_has_a_definition():
     for kind, statements in itertools.product((cases.Kind.PLAIN, cases.Kind.LOGGED, cases.Kind.ATTACHED), jobs):
         with clients(LOG, kind) as (db, other):
             db.isolation_level = ""
-            statements = [sql.replace("EXISTS log", "EXISTS attached.log") if kind is cases.Kind.ATTACHED else sql for sql in statements]
+            if kind is cases.Kind.ATTACHED:
+                statements = [sql.replace("EXISTS log", "EXISTS attached.log") for sql in statements]
             assert failure_of(db, ADD) == 0
             fail_a_read(db)
             # This one would be saved by itself, so it must not seem to be.
@@ -339,7 +340,7 @@ def only_its_own_end_lets_a_program_out_of_a_failed_transaction_whatever_went_un
     """The program catches every error. Its callback is set before any of its statements, and the outage comes after any write."""
     shapes = (
         ("BEGIN", "SAVEPOINT item", ADD, "RELEASE item", ADD, "SAVEPOINT item", ADD, "RELEASE item", ADD, "COMMIT"),
-        ("SAVEPOINT top", "SAVEPOINT [an item]", ADD, 'RELEASE "An Item"', ADD, "SAVEPOINT b", ADD, "RELEASE b", ADD, "RELEASE top"),
+        ("SAVEPOINT top", "SAVEPOINT [a b]", ADD, 'RELEASE "A B"', ADD, "SAVEPOINT b", ADD, "RELEASE b", ADD, "RELEASE top"),
         ("SAVEPOINT s", "SAVEPOINT s", "SAVEPOINT b", ADD, "ROLLBACK TO b", ADD, "RELEASE s", ADD, "RELEASE s"),
     )
     for work, is_excused in itertools.product(shapes, (False, True)):

@@ -9,7 +9,7 @@ use pagefold_recovery::Cluster;
 use pagefold_recovery::region::{Lag, Pair, follow};
 use serde_json::json;
 
-use self::survivor::Child;
+use self::survivor::Helper;
 use crate::daemon::{allow_many_files, stop_signal};
 use crate::options::admin;
 use crate::output;
@@ -26,7 +26,7 @@ const MOST_THREADS: usize = 4096;
 /// stays in the foreground, and shows the lag. It can be stopped and started at any time, and ends once `pagefold promote` has run.
 ///
 /// From then on, a source that has been down takes no writes until this has told it that the follower was not promoted.
-/// Nor does one from which this has been cut off for 10 s, or frozen as long. If this is stopped or killed, a child
+/// Nor does one from which this has been cut off for 10 s, or frozen as long. If this is stopped or killed, a second
 /// process tells the source to go on.
 ///
 /// Both clusters need an admin's token for all databases. PAGEFOLD_SOURCE_TOKEN, PAGEFOLD_SOURCE_TOKEN_FILE and
@@ -45,14 +45,14 @@ pub struct Args {
     /// Print a line of JSON each second
     #[arg(long)]
     json: bool,
-    /// Be that child process
+    /// Be that second process, or start it
     #[arg(long, hide = true)]
-    as_survivor: bool,
+    survivor: Option<u8>,
 }
 
-pub fn run(Args { from, replace_diverged, rejoin, json, as_survivor }: Args) -> Result<()> {
-    if as_survivor {
-        return survivor::run(&from);
+pub fn run(Args { from, replace_diverged, rejoin, json, survivor }: Args) -> Result<()> {
+    if let Some(generation) = survivor {
+        return survivor::run(&from, generation);
     }
     let (mut pair, own) = (pair_with(&from, Duration::MAX)?, Settings::from_env()?.url);
     let apart = Cluster::new(other_region("SOURCE", &from, Duration::MAX)?);
@@ -66,7 +66,7 @@ pub fn run(Args { from, replace_diverged, rejoin, json, as_survivor }: Args) -> 
             _ = show(lag, json);
         }
     };
-    let (child, pipe) = Child::start(&from).context("cannot start a child process")?;
+    let (helper, pipe) = Helper::start(&from).context("cannot start a second process")?;
     let outcome = block_on(async {
         let stopped = stop_signal()?;
         tokio::select! {
@@ -76,7 +76,7 @@ pub fn run(Args { from, replace_diverged, rejoin, json, as_survivor }: Args) -> 
         output::complain("the follower has been promoted, so there is nothing more to follow");
         Ok(())
     });
-    child.await_farewell();
+    helper.await_farewell();
     outcome
 }
 

@@ -1,17 +1,17 @@
-//! The child process that tells the source when `follow` has ended, even by SIGKILL.
+//! The process that tells the source when `follow` has ended, even by SIGKILL.
 //!
 //! It reads a secret and the source's servers from a pipe, which only `follow` has open for writing. So the end of that pipe proves
 //! that `follow` attests no more, as the end of a connection does not. journal/two-histories.md has the reasons.
 
 use std::fs::File;
-use std::io::{self, BufRead, PipeWriter, Read, Write};
+use std::io::{self, BufRead, PipeReader, PipeWriter, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pagefold_recovery::Cluster;
 use pagefold_recovery::region::{Survivor, say_farewell};
 
@@ -21,33 +21,48 @@ use crate::daemon::stop_signal;
 /// A container's processes all end with its first. So `follow` waits this long for the farewell, if it can.
 const TO_SAY_FAREWELL: Duration = Duration::from_secs(3);
 
-/// It keeps the pipe open, whatever becomes of the [`Pipe`].
-pub struct Child(std::process::Child, PipeWriter);
+/// Our hold on it.
+pub struct Helper {
+    /// This keeps its input open, whatever becomes of the [`Pipe`].
+    input: PipeWriter,
+    /// This ends when it does.
+    output: PipeReader,
+}
 
-/// What `follow` tells the child through.
+/// What `follow` tells it through.
 pub struct Pipe {
     writer: PipeWriter,
     secret: [u8; 16],
 }
 
-impl Child {
+/// Runs this program as the first or the second `generation`.
+fn command(source: &str, generation: &str) -> Command {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("pagefold").args(["follow", "--survivor", generation, "--from", source]);
+    command
+}
+
+impl Helper {
     pub fn start(source: &str) -> Result<(Self, Pipe)> {
-        let ((reader, mut writer), mut secret) = (io::pipe()?, [0; 16]);
+        let ((stdin, mut writer), (output, stdout), mut secret) = (io::pipe()?, io::pipe()?, [0; 16]);
         File::open("/dev/urandom")?.read_exact(&mut secret)?;
         writer.write_all(&secret)?;
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("pagefold").args(["follow", "--as-survivor", "--from", source]);
         // In a group of its own, and with nothing open that a reader of our output would wait for.
-        let child =
-            command.process_group(0).stdin(reader).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        Ok((Self(child, writer.try_clone()?), Pipe { writer, secret }))
+        let status = command(source, "1")
+            .process_group(0)
+            .stdin(stdin)
+            .stdout(stdout)
+            .stderr(Stdio::null())
+            .status()?;
+        ensure!(status.success(), "it has ended with {status}");
+        Ok((Self { input: writer.try_clone()?, output }, Pipe { writer, secret }))
     }
 
     /// For a `follow` that attests no more, and is dropping the [`Pipe`].
     pub fn await_farewell(self) {
-        let (Self(mut child, writer), (ended, end)) = (self, mpsc::channel());
-        drop(writer);
-        thread::spawn(move || ended.send(child.wait()));
+        let (Self { input, mut output }, (ended, end)) = (self, mpsc::channel());
+        drop(input);
+        thread::spawn(move || ended.send(output.read_to_end(&mut Vec::new())));
         _ = end.recv_timeout(TO_SAY_FAREWELL);
     }
 }
@@ -58,12 +73,16 @@ impl Survivor for Pipe {
     }
 
     fn add(&mut self, server: &str) {
-        // If the child has been killed, the source stops when `follow` does.
+        // If it has been killed, the source stops when `follow` does.
         _ = self.writer.write_all(format!("{server}\n").as_bytes());
     }
 }
 
-pub fn run(source: &str) -> Result<()> {
+pub fn run(source: &str, generation: u8) -> Result<()> {
+    if generation == 1 {
+        // An orphan is spared by whoever kills `follow` with its children.
+        return Ok(command(source, "2").spawn().map(drop)?);
+    }
     let source = Cluster::new(other_region("SOURCE", source, Duration::MAX)?);
     block_on(async {
         // A service manager signals all of a service's processes.
