@@ -164,6 +164,7 @@ impl Client {
                 ),
                 1..4 => drop(self.look_back().await),
                 _ if self.world.workload == Workload::TakingTurns => self.take_turn().await,
+                _ if self.world.workload == Workload::Passing => self.pass_or_reserve().await,
                 _ => drop(self.transact().await),
             }
         }

@@ -51,6 +51,8 @@ enum Workload {
     Plain,
     /// They also lock, take ids, stage, give up, and send commits that expire soon.
     TakingTurns,
+    /// Most of their steps want no lock, and so may be answered without the sequencer.
+    Passing,
 }
 
 /// Whether the databases have relays. If so, each client keeps changing between those and the owner.
@@ -215,6 +217,12 @@ fn the_promises_hold_for_every_seed() {
 #[test]
 fn the_promises_hold_for_every_seed_while_writers_take_turns() {
     check_every_seed(|seed| simulate(seed, Workload::TakingTurns, Duration::ZERO));
+}
+
+#[test]
+fn the_promises_hold_for_every_seed_while_steps_pass_the_sequencer_by() {
+    let relaying = |seed| [Relaying::Off, Relaying::On][seed as usize % 2];
+    check_every_seed(move |seed| simulate_with(seed, Workload::Passing, relaying(seed), Duration::ZERO));
 }
 
 #[test]

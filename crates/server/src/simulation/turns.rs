@@ -48,6 +48,44 @@ impl Client {
         self.tell(Request::End { blamed: None });
     }
 
+    /// Runs one that takes no lock, or now and then one whose reservation closes the entry for all.
+    pub async fn pass_or_reserve(&mut self) {
+        self.handle = Handle(fastrand::u32(Handle::LEAST_RANDOM..u32::MAX));
+        match fastrand::u8(..12) {
+            0 => self.lock_database().await,
+            1 => self.lock_predicate().await,
+            _ => self.pass().await,
+        };
+        self.let_go();
+        self.tell(Request::End { blamed: None });
+    }
+
+    /// Asks for each of two pages without a lock, and reads them as pages or as rows.
+    async fn pass(&mut self) -> Option<()> {
+        // The entry is known to be open only for a moment after a visit, and these few writers seldom make one.
+        self.tell(Request::Renew);
+        let (writer_hints, lookups, needs) = Default::default();
+        let answer = self
+            .take_snapshot(Request::BeginWriting { seen: Version(1), writer_hints, lookups, needs })
+            .await?;
+        let Answer::BegunWriting { snapshot, epoch, .. } = answer else { return self.lose(answer) };
+        let (pages, form) = (two_pages(), if fastrand::bool() { Form::Rows } else { Form::Pages });
+        let mut transaction = Transaction { snapshot, epoch, form, ..Transaction::default() };
+        for page in pages {
+            let keys = vec![Need { lock: None, ..need(page) }];
+            let mut wanted = wanted(&transaction, Needs { keys, ..Needs::default() });
+            if form == Form::Pages {
+                wanted.ranges.clear();
+                wanted.reads.extend(transaction.reads.iter().map(|(page, _)| page.0));
+            }
+            sleep(millis(0..60)).await;
+            self.tell(Request::Renew);
+            self.ask_for(&mut transaction, wanted).await?;
+            self.read_into(&mut transaction, &[page]).await?;
+        }
+        self.finish(Transaction { writes: vec![pages[fastrand::usize(..2)]], ..transaction }).await
+    }
+
     /// Takes the exclusive lock, at the start of a transaction or after a read.
     async fn lock_database(&mut self) -> Option<()> {
         let (mut transaction, pages, mut position) = (Transaction::default(), two_pages(), None);
@@ -286,16 +324,10 @@ impl Client {
     }
 
     async fn acquire(&mut self, transaction: &mut Transaction, needs: Needs) -> Option<GrantedLocks> {
-        let wanted = Acquire {
-            needs,
-            snapshot: transaction.snapshot.version,
-            seen: None,
-            reads: [1].into(),
-            ranges: transaction.ranges(),
-            changed: Vec::new(),
-            ceiling: u32::MAX,
-            losses: 0,
-        };
+        self.ask_for(transaction, wanted(transaction, needs)).await
+    }
+
+    async fn ask_for(&mut self, transaction: &mut Transaction, wanted: Acquire) -> Option<GrantedLocks> {
         let answer = self.step(Request::Acquire(wanted.into())).await?;
         let Answer::Acquired { moved, pages, grant } = answer else { return self.lose(answer) };
         self.follow(transaction, moved);
@@ -344,6 +376,20 @@ impl Client {
                 assert!(earlier.flatten().is_none(), "unique ids: table {table} has {rowid} twice");
             }
         }
+    }
+}
+
+/// The request of a transaction that has read its pages as rows.
+fn wanted(transaction: &Transaction, needs: Needs) -> Acquire {
+    Acquire {
+        needs,
+        snapshot: transaction.snapshot.version,
+        seen: None,
+        reads: [1].into(),
+        ranges: transaction.ranges(),
+        changed: Vec::new(),
+        ceiling: u32::MAX,
+        losses: 0,
     }
 }
 
