@@ -139,6 +139,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [The packages are also tested on the newest Python, Node and drivers](newest-drivers.md)
 - [No date ever deletes](no-date-deletes.md)
 - [One way in to the sequencer](one-way-in.md)
+- [Many writers on one database](commit-pipeline.md)
 - [Relays: one database on many small machines](relays.md)
 - [A relay's end of the trunk](relays-end.md)
 - [Folds and merges as jobs for a relay](relay-jobs.md)
