@@ -24,7 +24,7 @@ and a writer's `Decision` is completed by the same `Served::complete`. The `Unow
 Each of three servers relays both databases. Trunks have their own delays, are cut one way or both, and are reset. Clients change server between transactions, and each stopwatch starts at another reading.
 One check is new, for all workloads: no snapshot is older than one that anybody was shown before it was asked for.
 
-In 40 seeds, 2,651 snapshots were taken at relays and 1,860 commits went through them, under 722 faults and 286 takeovers.
+In 500 seeds, 32,323 snapshots were taken at relays and 22,634 commits went through them, under 9,414 faults and 3,611 takeovers. No promise was broken. One seed had a stall, which is below.
 
 A trunk that answers its own questions is caught as a stale snapshot, and a test keeps it so. The simulated servers have no disk cache, so they come back only with empty disks, or paused with old memory.
 
@@ -35,6 +35,8 @@ A trunk that answers its own questions is caught as a stale snapshot, and a test
 - **A detached relay could serve a page of another history.** Its follower goes back to reading the commit store, and replaces its versions in place when the manifest changes. If that store has been put back from a copy,
   an open snapshot's number can then mean another commit. This was found by reading. A detached relay now serves a page only while it still has the last commit that was pushed.
 - For the same reason, a statement that is answered without the sequencer asks the authority after it has chosen its head.
+- **A writer waited for its own lock.** In one seed of 500 a relay ended with no fault, and a writer's next request waited for over 1.4 s. Its log fits a lock that had been granted on the way, and stayed for its 3 s.
+  A relay now gives back any reservation whose request it abandons, if its trunk still works. A test stages that. If the relay is killed, the stall remains.
 - **A seed did not replay.** A runtime drops its tasks in an order that depends on their global ids, and a killed relay said goodbye as they went. A halt now ends the attachments first.
   Tokio's `watch` also wakes several tasks in a random order, so the standby and the relay share a `Notify`. Only the two changes together were seen to cure it.
 - Appointments alone put relays into few seeds: 46 commits through them in 18, against 1,860 in 40 once most servers relay unasked. With a fault every 1.5 s, the reports that placement needs are seldom fresh.

@@ -171,7 +171,7 @@ impl Client {
             (Kept::Comparison, Ok(Answer::ComparedBy(comparison, _))) => {
                 self.is_compared.store(!matches!(comparison, Comparison::Diverged(_)), Relaxed);
             }
-            (Kept::Reservation(handle), Ok(Answer::Transaction(answer))) => {
+            (Kept::Reservation(handle) | Kept::NewReservation(handle), Ok(Answer::Transaction(answer))) => {
                 // A new owner says "not saved" to the holder of a predicate lock that it wants described.
                 let is_held =
                     matches!(answer, Locked { .. } | PredicateLocked | Reserved(true) | NotSaved(_));

@@ -24,6 +24,8 @@ pub enum Kept {
     Comparison,
     /// The same, and it says whether the caller has a reservation.
     Reservation(Handle),
+    /// The same, for a request that can give it one.
+    NewReservation(Handle),
     Begin(Asker),
     FirstStatement(Asker, Box<Needs>),
     LaterStatement(Asker, Box<Acquire>),
@@ -121,14 +123,12 @@ impl Kept {
             Step::Turn(Turn::Acquire(acquire)) => {
                 Self::LaterStatement(asker(acquire.seen, Vec::new()), acquire)
             }
-            Step::Turn(
-                Turn::PredicateLock(_)
-                | Turn::Lock { .. }
-                | Turn::LockFor { .. }
-                | Turn::ConvertLock { .. }
-                | Turn::Confirm
-                | Turn::Reclaim(_),
-            ) => Self::Reservation(caller.handle),
+            Step::Turn(Turn::PredicateLock(_) | Turn::Lock { .. } | Turn::LockFor { .. }) => {
+                Self::NewReservation(caller.handle)
+            }
+            Step::Turn(Turn::ConvertLock { .. } | Turn::Confirm | Turn::Reclaim(_)) => {
+                Self::Reservation(caller.handle)
+            }
             Step::Commit(CommitStep::Save { commit, .. }) => Self::Commit(caller.handle, commit.seen),
             Step::Turn(Turn::AdvisoryLock(..) | Turn::Protect(_)) | Step::Commit(_) | Step::Read(_) => {
                 Self::Nothing

@@ -14,6 +14,7 @@ use pagefold_format::Version;
 use pagefold_history::{Commit, Origin, Versions};
 use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::passage::OpenEntry;
+use pagefold_protocol::transaction::AbortReason;
 use pagefold_protocol::trunk::{self, Attachment, ClientNo, Precheck, StopwatchOffset, Up, Vouch};
 use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response, Token, frame, transaction};
 use parking_lot::{Mutex, MutexGuard};
@@ -152,12 +153,12 @@ impl Uplink {
     }
 
     pub(super) fn close_client(&self, client: ClientNo) {
-        self.tell(&Up::Close(client));
         let mut state = self.state.lock();
         state.clients.remove(&client);
         let abandoned = Vec::from_iter(state.forwarded.extract_if(.., |_, it| it.client.number == client));
         drop(state);
-        drop(abandoned);
+        abandoned.iter().filter_map(|(_, it)| it.renunciation()).for_each(|message| self.tell(&message));
+        self.tell(&Up::Close(client));
     }
 
     pub(super) fn offset(&self) -> StopwatchOffset {
@@ -320,9 +321,26 @@ impl Uplink {
         self.is_attached.store(false, SeqCst);
         self.last_pushed.get_or_init(|| self.served.reader.versions().head());
         let (readers, abandoned) = (state.batches.give_up_readers(), std::mem::take(&mut state.forwarded));
+        // If the trunk still works, as when the relay is dismissed.
+        for message in abandoned.values().filter_map(Forwarded::renunciation) {
+            self.trunk.send(&frame::encode(frame::ONE_WAY, &message).expect("it fits in a frame"));
+        }
         drop(state);
         refuse(readers, Refusal::Detached);
         Reply::refuse_all(abandoned.into_values().map(|it| it.reply).collect(), Refusal::Abandoned);
+    }
+}
+
+impl Forwarded {
+    /// What gives back a reservation that may have been granted, and of which its client will now never hear. It would
+    /// otherwise keep all writers out for seconds, that client too.
+    fn renunciation(&self) -> Option<Up> {
+        let Kept::NewReservation(handle) = self.kept else { return None };
+        (!self.client.has_reservation(handle)).then_some(Up::Lose(
+            self.client.number,
+            handle,
+            AbortReason::NoTurn,
+        ))
     }
 }
 

@@ -109,3 +109,33 @@ async fn a_relay_shows_no_page_of_another_history_once_the_commit_store_has_gone
     let new = begin(&mut client, database).await.unwrap();
     assert_eq!(last_byte(&mut client, database, new).await, Ok(3));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_whose_grant_a_relay_will_never_pass_on_is_given_back() {
+    let stores = Stores::new();
+    let first = start_on(&stores, "first").await;
+    let database = Client::connect(&first, Arc::default()).create("shop").await;
+    let relay = relay(&stores, database, Target::new(Some(first.clone()).into())).await;
+    until(&relay, database, RelayState::Serving).await;
+    let lock = || {
+        Request::Transaction(
+            database,
+            Handle(7),
+            Step::Lock { seen: None, position: None, is_reclaimable: false },
+        )
+    };
+    for is_relay_ending in [false, true] {
+        let mut client = Client::connect(&relay, Arc::default());
+        ask(&mut client, Request::CompareVia(database, Vec::new())).await.unwrap();
+        sleep(Duration::from_millis(10)).await;
+        client.send(lock());
+        if is_relay_ending {
+            relay.relays.halt();
+        } else {
+            client.session.expel();
+        }
+        assert_eq!(client.receive().await.err(), Some(Refusal::Abandoned));
+        sleep(Duration::from_millis(10)).await;
+        assert!(!first.owner(database).unwrap().status().has_holders());
+    }
+}
