@@ -9,6 +9,7 @@ At 4 requests a second, 2 to 4% failed. A database counted as contended for only
 
 Other writers are now remembered for ten minutes: after an overlap, a loss, or commits by two processes that are both still connected. Without that last condition, scripts that run one after another would
 pay for rows and a padded file in vain. Two processes that begin what may be a write within 250 ms count for 2 s. That was 2 ms, which let the first six of 32 new processes go by pages and lose.
+In four runs of 150 s, one request of about 2,200 was then busy. The build before had 2.1% beside them.
 
 ## Exact ids in several tables
 
@@ -20,7 +21,7 @@ We expected wrong guesses of a count to be the cause of the 3 to 5% that failed 
 | Those deadlocks made tables share a queue in the order of arrival, which contradicted the order in the lines that did not share it. Two runs stayed at 28% and 36% for good. | Nobody waits for one who stands behind it in any line. |
 | Twenty writers held ids in the first tables, though the next one served them one at a time. | Such windows are halved down to two. A long wait for ids with rows locked counts as a jam, so the class waits before its first read. |
 
-Among eight writers or more, a second table's first six commits also go one at a time, so that nobody counts on a new process's guess. The middle two rows below had that for every table, among four writers.
+Among three holders or more, a second table's first six commits also go one at a time, so that nobody counts on a new process's guess. The middle two rows below had that for every table, among four writers. The last had it among eight, which let eight new processes lose half of their first two requests.
 The first try only started every window at two, with a stricter threshold for wrong counts. It gave 0.8% once, and those two bad runs, and both parts were taken back.
 
 | busy bookings, 32 processes | under way | in each process's first six requests |

@@ -72,7 +72,7 @@ impl Scheduler {
                 earlier.and_then(|it| if let Obstacle::Writer(other) = it { Some(other) } else { None });
             let is_risky = request.kind == AllocationKind::InOrder
                 && has_ids
-                && self.writers.len() >= CROWD
+                && self.allocations.holders().len() >= CROWD
                 && self.allocations.is_unproven(table);
             let holders = earlier.into_iter().chain(self.allocations.holder_in_the_way(id, table, is_risky));
             obstacles.holders.extend(holders.map(|other| (other, &locks[0])));

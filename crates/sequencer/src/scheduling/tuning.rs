@@ -115,10 +115,10 @@ pub mod ids {
     /// Each time that it stays vacant, this many times more of them do.
     pub const CASUALTY_GROWTH: usize = 4;
 
-    /// Until a table has had so many commits, those who come to it with other ids go one at a time, if there are `CROWD` writers.
+    /// Until a table has had so many commits, those who come to it with other ids go one at a time, if there are `CROWD` holders.
     /// A new process can only guess how many children it will add, and all behind it lose if that is wrong.
     pub const PROVING_COMMITS: u64 = 6;
-    pub const CROWD: usize = 8;
+    pub const CROWD: usize = 3;
     /// How many may hold a table's ids at first.
     pub const FIRST_WINDOW: usize = 32;
     /// A window stops growing at this many times the length of its line.

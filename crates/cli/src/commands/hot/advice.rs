@@ -116,7 +116,8 @@ impl Advisor<'_> {
                 set("declared")
             ),
             TreeKind::IntegerKey | TreeKind::Keyless if ids != Ids::Loose => format!(
-                "If every id that SQLite assigns in this database may have gaps and commit out of order, run {}.",
+                "If every id that SQLite assigns in this database may have gaps and commit out of order, run {}. Add \
+                 `--exact TABLE,TABLE` for any that must not.",
                 set("loose")
             ),
             _ => return None,
