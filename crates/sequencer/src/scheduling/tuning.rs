@@ -188,6 +188,9 @@ pub mod tree_locks {
     /// If so many of its commits in a row have written one page, each deadlock counts as several such losses.
     pub const COMMITS_IN_SINGLE_FILE: u32 = 3;
     pub const WEIGHT_OF_DEADLOCK: usize = 12;
+    /// After this many, so does each loss. All who wait for that page lose when its parent changes.
+    pub const COMMITS_IN_LONG_FILE: u32 = 8;
+    pub const WEIGHT_IN_LONG_FILE: usize = 2;
     /// Any of its transactions takes them once it has lost this many attempts in a row.
     pub const LOSSES_BEFORE_TREES: u8 = 2;
     /// They are on the trees in which one of this many of its last attempts has asked for a leaf.

@@ -2,7 +2,7 @@
 //!
 //! A class that loses although it runs one transaction at a time is losing to other classes, and no limit of its own can
 //! help. It has no concurrency left to give up either. So its transactions lock the trees that it has been seen to use.
-//! The same goes for a class whose commits all write one page, as those of a full-text table do, once they meet in deadlocks.
+//! The same goes for a class whose commits all write one page, as those of a full-text table do, once they lose or meet in deadlocks.
 
 use pagefold_format::PageNo;
 
@@ -10,7 +10,8 @@ use super::Outcome;
 use crate::scheduling::frequency::Frequency;
 use crate::scheduling::tuning::page_locks::MOST_WRITES;
 use crate::scheduling::tuning::tree_locks::{
-    COMMITS_IN_SINGLE_FILE, LOSSES, MOST_TREES, TREE_MEMORY, WEIGHT_OF_DEADLOCK,
+    COMMITS_IN_LONG_FILE, COMMITS_IN_SINGLE_FILE, LOSSES, MOST_TREES, TREE_MEMORY, WEIGHT_IN_LONG_FILE,
+    WEIGHT_OF_DEADLOCK,
 };
 
 #[derive(Default)]
@@ -68,9 +69,27 @@ impl TreeEscalation {
     /// Notes an attempt that has ended while the class had this concurrency limit.
     pub fn learn(&mut self, outcome: Outcome, limit: usize) {
         match outcome {
+            Outcome::Lost if self.common_pages.1 >= COMMITS_IN_LONG_FILE => {
+                self.note_victims(WEIGHT_IN_LONG_FILE)
+            }
             Outcome::Lost if limit == 1 => self.losses.note_event(LOSSES),
             Outcome::Committed(_) => self.losses.note_occasion(),
             Outcome::Lost | Outcome::Ended => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_class_that_loses_locks_its_trees_if_all_of_its_commits_write_one_page() {
+        for is_single_file in [false, true] {
+            let mut class = TreeEscalation::default();
+            (10..30).for_each(|page| class.note_writes(&[PageNo(if is_single_file { 2 } else { page })]));
+            class.learn(Outcome::Lost, 8);
+            assert_eq!(class.is_on(), is_single_file);
         }
     }
 }
