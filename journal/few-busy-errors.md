@@ -40,6 +40,8 @@ After a plain `BEGIN`, the first query may be shared by readers and writers. A p
 - **A rare writer** among readers went by pages, and lost every first attempt: 20 of 44 in one generated mix. A query is now followed as rows in its first 32 runs, and for 256 after any write.
 - **A full-text index** lost a third, since the query reads a page that every commit changes. Where the owner says that writers crowd, such a query now waits with them. Readers then take turns too, which
   costs rate, so one leaves as soon as its next query shows that it is a reader. Moving the snapshot past that page would be free, but FTS5 keeps what it read there.
+- **A class whose commits all write one page** now locks its trees as soon as it loses. With the two points beside this one, the full-text mix went from 31% to 5.0%. Nearly all that is left is
+  found by the client just after its wait. We have not found why.
 - **FTS5 reads its settings** while a connection's first statement is prepared, which made the whole transaction a reader's. That now counts as a query that may lead to a write.
 - **A new process's first claim** of a job waits where others have lost. On such a database it is shown a padded file, so a new report that begins with a lookup and then measures the file is busy once.
 - **A run of changes of the schema** did not wait for such transactions, since they do not pass the entry queue. For 5 s after a change among other writers they do, for half a second at most.
@@ -58,5 +60,7 @@ PDO's transactions took the lock, because a lost `COMMIT` stops a Laravel worker
 A conflict costs that request, even with Laravel's own retries, and saves nothing. Workers keep the lock.
 
 ## Not done
+
+One generated mix (seed 10), which changes rows and then a full-text index, still loses 16% of its attempts. Seed 12, whose insert is only ever undone, loses 4.5%.
 
 Two small gains for the lock remain. `transaction(fn)` goes to the back of the line after each busy timeout, and a grant after a long wait is confirmed by another round trip. A transaction under the middleware no longer stands in line twice.
