@@ -35,8 +35,16 @@ worker = start_python(
     """,
     busy_timeout=120,
 )
-read_metrics = lambda: build_opener(ProxyHandler({})).open(f"http://{metrics}/metrics").read().decode().splitlines()
-is_waiting = lambda: any(it.startswith("pagefold_waiting_writers") and float(it.split()[-1]) for it in read_metrics())
+
+
+def read_metrics():
+    return build_opener(ProxyHandler({})).open(f"http://{metrics}/metrics").read().decode().splitlines()
+
+
+def is_waiting():
+    return any(it.startswith("pagefold_waiting_writers") and float(it.split()[-1]) for it in read_metrics())
+
+
 need(wait_for(lambda: is_waiting() or worker.poll() is not None, 100), "the worker neither waited nor ended")
 holder.execute("COMMIT")
 claimed = worker.stdout.read().strip()
