@@ -485,7 +485,7 @@ impl ClientSession {
     /// moment is left to a task, in its tenant's time.
     fn leave_owners(&mut self) {
         self.node.region.hang_up(self.id);
-        self.admission_queue.forget(self.id);
+        self.admission_queue.withdraw(|caller| caller.peer == self.id);
         std::mem::take(&mut *self.relayed.lock()).values().for_each(|client| client.close());
         let (peer, throttle, began) = (self.id, self.authorization.tenant.throttle.clone(), Instant::now());
         let mut left =

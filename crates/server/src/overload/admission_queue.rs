@@ -4,7 +4,6 @@
 //! begin in a round. That costs nothing, as the next round starts at once, but it keeps rounds short: the queue
 //! is here, where it can be fair and can be cut, and not in the sockets, where it would delay every request.
 
-use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,15 +16,13 @@ use tokio::time::{Instant, sleep};
 use super::absence::Absence;
 use super::lines::{Applicant, Lines};
 use super::{Arrival, refuse};
-use crate::caller::{Caller, PeerId};
+use crate::caller::Caller;
 use crate::counters::HELD_IN_QUEUE;
 use crate::throttle::measure;
 
 const BEGINS_IN_A_ROUND: usize = 16;
 /// How often to look again, while only a backlog keeps the admission queue closed.
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
-/// A process is new until this long after its first transaction began. So all of a new owner's clients are alike at first.
-const NEW_FOR: Duration = Duration::from_secs(2);
 
 /// One reactor's waiting transactions.
 #[derive(Default)]
@@ -34,8 +31,6 @@ pub struct AdmissionQueue {
     begun_this_round: AtomicUsize,
     knock: Notify,
     absence: Mutex<Absence>,
-    /// When each process's first transaction was let in.
-    first_served: Mutex<HashMap<PeerId, Instant>>,
 }
 
 impl AdmissionQueue {
@@ -47,13 +42,10 @@ impl AdmissionQueue {
             && self.begun_this_round.fetch_add(1, Relaxed) < BEGINS_IN_A_ROUND
         {
             drop(lines);
-            self.note_served(arrival.caller.peer);
             return arrival.proceed();
         }
         let withdraws = arrival.reply.version >= ProtocolVersion::V7;
-        let (caller, now) = (arrival.caller, Instant::now());
-        let is_new = self.first_served.lock().get(&caller.peer).is_none_or(|first| now < *first + NEW_FOR);
-        lines.push(Applicant { database, caller, withdraws, is_new }, now, arrival);
+        lines.push(Applicant { database, caller: arrival.caller, withdraws }, Instant::now(), arrival);
         HELD_IN_QUEUE.inc();
         self.knock.notify_one();
     }
@@ -62,16 +54,6 @@ impl AdmissionQueue {
     pub fn withdraw(&self, is_meant: impl Fn(Caller) -> bool) {
         let withdrawn = self.lines.lock().remove(is_meant);
         self.refuse(withdrawn);
-    }
-
-    /// A process's connection has ended.
-    pub fn forget(&self, peer: PeerId) {
-        self.withdraw(|caller| caller.peer == peer);
-        self.first_served.lock().remove(&peer);
-    }
-
-    fn note_served(&self, peer: PeerId) {
-        self.first_served.lock().entry(peer).or_insert_with(Instant::now);
     }
 
     fn refuse(&self, arrivals: Vec<Arrival>) {
@@ -97,7 +79,6 @@ impl AdmissionQueue {
             let admitted = self.lines.lock().take(BEGINS_IN_A_ROUND, may_enter);
             let (is_shut, overdue) = (admitted.is_empty(), self.lines.lock().expire(Instant::now()));
             self.begun_this_round.store(admitted.len(), Relaxed);
-            admitted.iter().for_each(|arrival| self.note_served(arrival.caller.peer));
             admitted.into_iter().for_each(let_in);
             self.refuse(overdue);
             if is_shut {
