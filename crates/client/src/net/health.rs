@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use pagefold_protocol::{Refusal, Response};
+use pagefold_protocol::{OVERLOAD_IS_REPEATED, Refusal, Response};
 
 /// A call causes a probe once the server has said nothing for this long, or once the call is this old whatever the server
 /// has told others. It may have lost its store.
@@ -43,6 +43,8 @@ pub struct Health {
     /// When the last probe was answered, and how long to pause after that.
     last_probe: Option<(Instant, Duration)>,
     ailments: Vec<Ailment>,
+    /// When the server last said that it is overloaded, and for how long a silence is therefore to cause no probe.
+    overload: Option<(Instant, Duration)>,
     /// When another server last failed to replace this one, and when one was last asked to.
     vouched_for: Option<Instant>,
     inquired: Option<Instant>,
@@ -77,6 +79,7 @@ impl Health {
             probe,
             last_probe,
             ailments,
+            overload: None,
             vouched_for,
             inquired,
             touched,
@@ -99,8 +102,18 @@ impl Health {
             self.silent_since.get_or_insert(now);
             return false;
         }
-        self.last_probe.is_none_or(|(answered, pause)| now >= answered + pause)
+        let is_spared = self.overload.is_some_and(|(said, quiet)| {
+            now < said + 2 * OVERLOAD_IS_REPEATED && now < sent.max(self.heard) + quiet
+        });
+        !is_spared
+            && self.last_probe.is_none_or(|(answered, pause)| now >= answered + pause)
             && (now >= sent.max(self.heard) + QUIET || now >= sent + OLD)
+    }
+
+    /// The server has refused a request, and asked for this `absence`, which grows with the number of processes that wait there.
+    /// If each of thousands sent five probes a second, it would do nothing else.
+    pub fn note_overload(&mut self, absence: Duration, now: Instant) {
+        self.overload = Some((now, (2 * absence).min(OVERLOAD_IS_REPEATED)));
     }
 
     /// The probe asks about the server's lease in `group`.
@@ -208,6 +221,15 @@ mod tests {
             suspected += usize::from(millis >= 1000 && health.is_silent(true, now));
         }
         (probes, suspected)
+    }
+
+    #[test]
+    fn a_server_that_has_a_crowd_waiting_is_probed_only_after_a_long_silence() {
+        let (now, second) = (Instant::now(), Duration::from_secs(1));
+        let mut health = Health::new(now);
+        health.note_overload(second, now);
+        assert_eq!([1, 2].map(|seconds| health.wants_probe(now, now + seconds * second)), [false, true]);
+        assert!(health.wants_probe(now + 9 * second, now + 10 * second), "it has been forgotten");
     }
 
     #[test]

@@ -346,6 +346,11 @@ impl Link {
         }
     }
 
+    /// See [`Health::note_overload`].
+    pub fn note_overload(&self, absence: Duration) {
+        lock(&self.state).health.note_overload(absence, Instant::now());
+    }
+
     /// See [`Health::may_inquire`].
     pub fn may_inquire(&self) -> bool {
         lock(&self.state).health.may_inquire(Instant::now())

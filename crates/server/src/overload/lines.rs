@@ -45,7 +45,8 @@ struct Waiting<T> {
     /// When it first asked, which orders a line, and when it last did.
     place: Instant,
     entered: Instant,
-    arrival: T,
+    /// Boxed, since those behind it move as one enters or leaves the middle of a line.
+    arrival: Box<T>,
 }
 
 impl<T> Default for Lines<T> {
@@ -79,7 +80,7 @@ impl<T> Lines<T> {
             (kept.map_or(now, |(place, _)| place), &mut self.lines[2 * by_database + by_process]);
         line.insert(
             line.partition_point(|other| other.place <= place),
-            Waiting { applicant, place, entered: now, arrival },
+            Waiting { applicant, place, entered: now, arrival: arrival.into() },
         );
     }
 
@@ -128,7 +129,7 @@ impl<T> Lines<T> {
     fn count_out(&mut self, Waiting { applicant, arrival, .. }: Waiting<T>) -> T {
         count_down(&mut self.databases, applicant.database);
         count_down(&mut self.processes, applicant.caller.peer);
-        arrival
+        *arrival
     }
 }
 

@@ -92,6 +92,7 @@ impl Remote {
                 self.note_service(link);
                 if why == Crowding::Requests {
                     self.route.gate.note_refusal(after);
+                    link.note_overload(after);
                 }
                 Outcome::Again(Retry::Crowded(why, after))
             }
