@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::Semaphore;
 
 use crate::counters::LONG_REQUESTS;
 
@@ -33,6 +34,8 @@ pub struct Throttle {
     created: Instant,
     /// When its share will have covered all of them so far, in microseconds after that.
     paid_at: AtomicU64,
+    /// Its large commits take turns at this while another tenant writes, whichever databases they are for.
+    pub large_commits: Semaphore,
 }
 
 /// Measures some work that stays on one thread.
@@ -43,7 +46,7 @@ pub struct Stopwatch {
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { created: Instant::now(), paid_at: AtomicU64::new(0) }
+        Self { created: Instant::now(), paid_at: AtomicU64::new(0), large_commits: Semaphore::new(1) }
     }
 }
 

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use pagefold_protocol::transaction::Answer;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,6 +26,8 @@ const LONGEST_TURN: Duration = Duration::from_millis(25);
 const REST: u32 = 2;
 /// How many large requests of one database may wait.
 const MOST_LARGE: usize = 128;
+/// For this long after a tenant's commit, the others' large commits leave it some of the commit store's time.
+const WRITER_IS_MINDED_FOR: Duration = Duration::from_secs(2);
 
 /// The kinds of work are counted apart, so that a slow log stops no reader.
 #[derive(Clone, Copy)]
@@ -46,6 +50,24 @@ pub struct Backlog {
     /// No database counts here for more than a [`DOMINANT`] part of the limit, so that one or two can't close
     /// the admission queue on the rest. It is signed because threads can add and subtract out of order.
     total: [AtomicIsize; 2],
+    writers: Mutex<LastWriters>,
+}
+
+/// Enough to tell any tenant when another last committed. A tenant is known by the address of its throttle.
+#[derive(Default)]
+struct LastWriters {
+    last: Option<(usize, Instant)>,
+    other: Option<Instant>,
+}
+
+impl LastWriters {
+    /// Notes a commit, and says whether another tenant has made one lately.
+    fn note(&mut self, tenant: usize, now: Instant) -> bool {
+        if let Some((_, time)) = self.last.replace((tenant, now)).filter(|(last, _)| *last != tenant) {
+            self.other = Some(time);
+        }
+        self.other.is_some_and(|time| now < time + WRITER_IS_MINDED_FOR)
+    }
 }
 
 /// One database's part.
@@ -70,7 +92,7 @@ pub struct WorkPermit {
 impl Default for Backlog {
     fn default() -> Self {
         let size = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(4);
-        Self { size, total: Default::default() }
+        Self { size, total: Default::default(), writers: Mutex::default() }
     }
 }
 
@@ -148,12 +170,15 @@ impl Drop for WorkPermit {
 impl Arrival {
     /// Counts the request into the backlog, and passes it on.
     pub fn proceed(mut self) {
+        let tenant = self.reply.throttle.as_ref().map_or(0, |it| Arc::as_ptr(it).addr());
+        let has_rival = matches!(self.work, Some((Work::Commits, _)))
+            && self.share.backlog.writers.lock().note(tenant, Instant::now());
         match self
             .work
             .map(|(work, size)| self.share.owe(work, if size == Size::Large { LARGE } else { SMALL }))
         {
             Some(permit) if permit.weight == LARGE && self.share.has_neighbours.load(Relaxed) => {
-                self.pace(permit)
+                self.pace(permit, has_rival)
             }
             permit => {
                 self.reply.permit = permit;
@@ -171,7 +196,7 @@ impl Arrival {
             || matches!(self.step, Step::Turn(_)) && self.share.is_exceeded(Work::Commits))
     }
 
-    fn pace(mut self, mut permit: WorkPermit) {
+    fn pace(mut self, mut permit: WorkPermit, has_rival: bool) {
         // The holder of a reservation may be unable to report a refusal.
         if self.share.owed[permit.work as usize].load(Relaxed) > MOST_LARGE * LARGE
             && !(matches!(permit.work, Work::Commits)
@@ -185,9 +210,16 @@ impl Arrival {
         }
         let (on_answer, answered) = oneshot::channel();
         permit.on_answer = Some(on_answer);
-        self.reply.permit = Some(permit);
+        let tenant = self.reply.throttle.clone().filter(|_| has_rival);
         tokio::spawn(async move {
-            let (_turn, began) = (self.share.large_turns.acquire().await, Instant::now());
+            let _turn = self.share.large_turns.acquire().await;
+            // Or many databases of one tenant would fill the backlog as they wait, and so keep its neighbours out.
+            permit.defer();
+            let _tenants_turn =
+                OptionFuture::from(tenant.as_ref().map(|it| it.large_commits.acquire())).await;
+            permit.resume();
+            self.reply.permit = Some(permit);
+            let began = Instant::now();
             self.handler.handle(self.caller, self.limits, self.step, self.reply);
             let _ = timeout(LONGEST_TURN, answered).await;
             sleep(began.elapsed() * REST).await;
@@ -198,6 +230,14 @@ impl Arrival {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tenant_has_a_rival_for_a_while_after_another_has_committed() {
+        let (now, mut writers) = (Instant::now(), LastWriters::default());
+        let commits = [(1, 0), (1, 0), (2, 1), (1, 1), (1, 2), (1, 3)];
+        let rivals = commits.map(|(tenant, second)| writers.note(tenant, now + Duration::from_secs(second)));
+        assert_eq!(rivals, [false, false, true, true, true, false]);
+    }
 
     #[test]
     fn stuck_reads_shut_out_only_the_databases_that_have_some() {
