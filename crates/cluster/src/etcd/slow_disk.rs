@@ -9,12 +9,18 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use pagefold_store::etcd::MemberClient;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{client, hand_over};
 use crate::node::Node;
 
 const MEASURE_FOR: Duration = Duration::from_secs(1);
+/// Or for this long, if that shows enough flushes. Commits pile up meanwhile.
+const MEASURE_BRIEFLY_FOR: Duration = Duration::from_millis(250);
+/// How often a busy leader is timed with a read, which waits for the flush under way.
+const READ_EVERY: Duration = Duration::from_millis(100);
+/// A group that has made so many writes since the last look is busy.
+const BUSY_WRITES: i64 = 50;
 /// In seconds. A flush that is quicker than this is not worth the pause of a new leader.
 const SLOW: f64 = 0.025;
 /// Both followers must be this many times as quick, since both would then serve each write.
@@ -65,35 +71,59 @@ async fn make_way(node: &Node) -> Result<()> {
     let peers = Vec::from_iter(node.plan.peers(&node.me));
     loop {
         until_slow_as_leader(&member).await?;
-        let theirs = try_join_all(peers.iter().map(async |peer| measure(&client(node, peer)?).await));
-        let (own, theirs) = tokio::try_join!(measure(&member), theirs)?;
-        if let Some(at) = successor(own, &theirs).filter(|_| node.links.are_calm()) {
-            tracing::warn!(
-                "{} steps down as leader, since its disk is much slower than the others'",
-                node.me.name
-            );
-            return hand_over(node, &member, peers[at]).await;
+        let read_all = async || {
+            let theirs = try_join_all(peers.iter().map(async |peer| Flushes::of(&client(node, peer)?).await));
+            tokio::try_join!(Flushes::of(&member), theirs)
+        };
+        let (own_before, theirs_before) = read_all().await?;
+        for pause in [MEASURE_BRIEFLY_FOR, MEASURE_FOR - MEASURE_BRIEFLY_FOR] {
+            sleep(pause).await;
+            let (own, theirs) = read_all().await?;
+            let theirs =
+                Vec::from_iter(theirs.iter().zip(&theirs_before).map(|(now, then)| now.mean_since(*then)));
+            if let Some(at) = successor(own.mean_since(own_before), &theirs).filter(|_| node.links.are_calm())
+            {
+                tracing::warn!(
+                    "{} steps down as leader, since its disk is much slower than the others'",
+                    node.me.name
+                );
+                return hand_over(node, &member, peers[at]).await;
+            }
         }
     }
 }
 
 /// A page of metrics costs milliseconds, so only a leader reads any, and the others' only while its own disk is slow.
 async fn until_slow_as_leader(member: &MemberClient) -> Result<()> {
-    let mut earlier = None;
+    let (mut earlier, mut revision) = (None, None);
     loop {
         let flushes = if member.leads().await? { Some(Flushes::of(member).await?) } else { None };
         if flushes.zip(earlier).and_then(|(now, earlier)| now.mean_since(earlier)) >= Some(SLOW) {
             return Ok(());
         }
         earlier = flushes;
-        sleep(MEASURE_FOR).await;
+        let before = revision;
+        revision = if flushes.is_some() { Some(member.current_revision().await?) } else { None };
+        if revision.zip(before).is_none_or(|(now, before)| now - before < BUSY_WRITES) {
+            sleep(MEASURE_FOR).await;
+        } else if has_slow_read(member).await? {
+            return Ok(());
+        }
     }
 }
 
-async fn measure(member: &MemberClient) -> Result<Option<f64>> {
-    let earlier = Flushes::of(member).await?;
-    sleep(MEASURE_FOR).await;
-    Ok(Flushes::of(member).await?.mean_since(earlier))
+/// Times reads until the next look. The mean of a second's flushes shows a slow disk only once the quick ones are out of it.
+async fn has_slow_read(member: &MemberClient) -> Result<bool> {
+    let until = Instant::now() + MEASURE_FOR;
+    while Instant::now() < until {
+        sleep(READ_EVERY).await;
+        let began = Instant::now();
+        member.confirm_current().await?;
+        if began.elapsed().as_secs_f64() >= SLOW {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The place of the quickest follower, given how long each member's flushes take.
