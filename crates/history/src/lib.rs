@@ -101,7 +101,7 @@ pub use purge::Storage;
 pub use pushed::{Feed, Pushed};
 pub use put_notes::finish_puts;
 pub use record::{Change, Commit, MAX_INLINE_BYTES, MOST_LISTED_FREE, Record, Stored, Summary};
-pub use spare_time::{Urgency, in_spare_time};
+pub use spare_time::{Urgency, in_spare_time, spare_time_used};
 pub use spin_then_park::SpinThenPark;
 pub use stage::{Staged, Staging};
 pub use versions::Versions;

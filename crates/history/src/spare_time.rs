@@ -16,6 +16,7 @@ use std::task::{Poll, ready};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 
@@ -24,6 +25,8 @@ const SLICE: Duration = Duration::from_millis(1);
 const REST: Duration = Duration::from_millis(8);
 /// However many jobs wait, none waits for longer, since a request may need the block that it is loading.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
+/// A step that runs over its slice waits for that many turns, up to this much.
+const MOST_OWED: Duration = Duration::from_millis(30);
 /// The kernel gives the sensor a seventieth of a busy core, which pays for this much once in a rest.
 const SENSING: Duration = Duration::from_micros(100);
 const LOWEST_PRIORITY: i32 = 19;
@@ -31,14 +34,22 @@ const LOWEST_PRIORITY: i32 = 19;
 /// How far some work has fallen behind. At 0 or less it rests in full, and at 1 or more not at all.
 pub type Urgency = Arc<dyn Fn() -> f64 + Send + Sync>;
 
+/// How many turns have been given because a core was idle.
+static IDLE_TURNS: AtomicU64 = AtomicU64::new(0);
+
+/// About how much processor time this process has spent on background work that would have given way to requests.
+pub fn spare_time_used() -> Duration {
+    (SLICE + SENSING).mul_f64(IDLE_TURNS.load(SeqCst) as f64)
+}
+
 tokio::task_local! {
     static JOB: Job;
 }
 
 struct Job {
     urgency: Urgency,
-    /// When the slice began, on a thread that may block.
-    since: Cell<Option<Instant>>,
+    /// On a thread that may block: when to look at its processor time again, and up to where that has been paid for.
+    since: Cell<Option<(Instant, Duration)>>,
 }
 
 /// Does `work` in slices. It must yield now and then, as a slice can end only there. What it offloads is sliced too, where that
@@ -48,18 +59,20 @@ pub async fn in_spare_time<T>(urgency: Urgency, work: impl Future<Output = T>) -
         return work.await;
     }
     let mut work = pin!(JOB.scope(Job { urgency: urgency.clone(), since: Cell::new(None) }, work));
-    let (mut used, mut turn) = (Duration::ZERO, None);
+    let (mut used, mut turn) = (Duration::ZERO, None::<oneshot::Receiver<()>>);
     poll_fn(|context| {
-        if used >= SLICE {
-            (used, turn) = (Duration::ZERO, ask_for_turn(urgency()));
+        while turn.is_some() || used >= SLICE {
+            match &mut turn {
+                Some(granted) => {
+                    _ = ready!(Pin::new(granted).poll(context));
+                    turn = None;
+                }
+                None => (used, turn) = (used - SLICE, ask_for_turn(urgency())),
+            }
         }
-        if let Some(granted) = &mut turn {
-            _ = ready!(Pin::new(granted).poll(context));
-            turn = None;
-        }
-        let began = Instant::now();
+        let began = processor_time();
         let outcome: Poll<T> = work.as_mut().poll(context);
-        used += began.elapsed();
+        used = MOST_OWED.min(used + (processor_time() - began));
         outcome
     })
     .await
@@ -69,7 +82,10 @@ pub async fn in_spare_time<T>(urgency: Urgency, work: impl Future<Output = T>) -
 pub(crate) fn as_part_of_job<T, F: FnOnce() -> T>(work: F) -> impl FnOnce() -> T + use<T, F> {
     let urgency = JOB.try_with(|job| job.urgency.clone()).ok();
     move || match urgency {
-        Some(urgency) => JOB.sync_scope(Job { urgency, since: Cell::new(Some(Instant::now())) }, work),
+        Some(urgency) => {
+            let since = Cell::new(Some((Instant::now() + SLICE, processor_time())));
+            JOB.sync_scope(Job { urgency, since }, || (work(), give_way()).0)
+        }
         None => work(),
     }
 }
@@ -77,11 +93,18 @@ pub(crate) fn as_part_of_job<T, F: FnOnce() -> T>(work: F) -> impl FnOnce() -> T
 /// Offloaded work calls this between its steps, with no lock held. It blocks if its slice is over.
 pub(crate) fn give_way() {
     _ = JOB.try_with(|job| {
-        if job.since.get().is_some_and(|since| since.elapsed() >= SLICE) {
+        let Some((_, paid)) = job.since.get().filter(|(due, _)| Instant::now() >= *due) else { return };
+        let mut used = MOST_OWED.min(processor_time() - paid);
+        while used >= SLICE {
             _ = ask_for_turn((job.urgency)()).map(oneshot::Receiver::blocking_recv);
-            job.since.set(Some(Instant::now()));
+            used -= SLICE;
         }
+        job.since.set(Some((Instant::now() + (SLICE - used), processor_time() - used)));
     });
+}
+
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("processor time is not negative")
 }
 
 /// A job that waits to begin its next slice.
@@ -109,13 +132,16 @@ fn give_turns(waiters: mpsc::Receiver<Waiter>) {
     let counted = sightings.clone();
     let sensor = start_thread("idle-sensor", move || sense(&counted, &asker));
     for Waiter { since, rest, turn } in waiters {
-        let (until, before) = ((Instant::now() + rest).min(since + LONGEST_WAIT), sightings.load(SeqCst));
+        let (asked, before) = (Instant::now(), sightings.load(SeqCst));
+        let until = (asked + rest).min(since + LONGEST_WAIT);
         sensor.unpark();
         while sightings.load(SeqCst) == before
             && let Some(left) = until.checked_duration_since(Instant::now())
         {
             thread::park_timeout(left);
         }
+        // A late sighting may be only the sensor's own share of a busy core.
+        IDLE_TURNS.fetch_add((sightings.load(SeqCst) != before && asked.elapsed() < REST / 2).into(), SeqCst);
         _ = turn.send(());
     }
 }
@@ -145,8 +171,8 @@ mod tests {
     use crate::offload;
 
     fn work_for_a_slice() {
-        let began = Instant::now();
-        while began.elapsed() < SLICE {}
+        let end = processor_time() + SLICE;
+        while processor_time() < end {}
     }
 
     /// It is asked for once for each turn.
@@ -166,8 +192,20 @@ mod tests {
                 work_for_a_slice();
                 tokio::task::yield_now().await;
             }
-            assert_eq!(turns.load(SeqCst), 5);
+            assert!(turns.load(SeqCst) >= 5);
             tokio::spawn(offload(blocking)).await.unwrap().unwrap();
+        };
+        in_spare_time(urgency, job).await;
+        assert!(turns.load(SeqCst) >= 10);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_long_step_waits_for_as_many_turns_as_it_has_taken() {
+        let (urgency, turns) = counting_urgency();
+        let job = async {
+            (0..5).for_each(|_| work_for_a_slice());
+            offload(|| (0..5).for_each(|_| work_for_a_slice())).await.unwrap();
+            tokio::task::yield_now().await;
         };
         in_spare_time(urgency, job).await;
         assert!(turns.load(SeqCst) >= 10);

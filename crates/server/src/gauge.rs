@@ -32,6 +32,8 @@ pub fn of_this_process(is_supervised: bool, link_speed: Option<f32>) -> Gauge {
 struct Counters {
     read: Instant,
     used: Duration,
+    /// The part of that which requests could have had.
+    spare: Duration,
     /// For each core that the process may run on, how long it has been idle and how long busy.
     cores: HashMap<usize, [Duration; 2]>,
     /// What each of the supervisor's children has used.
@@ -56,6 +58,7 @@ impl Counters {
         Some(Self {
             read: Instant::now(),
             used: clock_gettime(ClockId::ProcessCPUTime).try_into().ok()?,
+            spare: pagefold_history::spare_time_used(),
             cores: cores.map(|(number, core)| (number, times(core))).collect(),
             nodes: is_supervised.then(other_nodes).flatten().unwrap_or_default(),
             reactors: Process::myself().ok()?.tasks().ok()?.flatten().filter_map(of_reactor).collect(),
@@ -87,14 +90,16 @@ impl Counters {
         let nodes: f32 =
             self.nodes.iter().filter_map(|(id, now)| Some(rate(*now, *before.nodes.get(id)?))).sum();
         let used = rate(self.used, before.used);
+        // A merge fills whatever is idle for as long as it lasts, which is no reason to move anything.
+        let spare = rate(self.spare, before.spare).min(used);
         Usage {
             link_speed: link_speed.unwrap_or(f32::INFINITY),
             carried: bytes as f32 / (self.read - before.read).as_secs_f32(),
             foreign: (busy - used - nodes).max(0.0),
             // Unlike the set of cores, this heeds a quota.
             cores: std::thread::available_parallelism().map_or(1, NonZero::get) as f32,
-            used,
-            idle,
+            used: used - spare,
+            idle: idle + spare,
             running,
             waiting,
         }
