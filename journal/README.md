@@ -148,6 +148,8 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Reading without owning](reading-without-owning.md)
 - [Serving only the last release](serving-only-the-last-release.md)
 - [A part that is slow without being dead](slow-parts.md)
+- [Background work in spare time](background-work.md)
+- [Ending a hold on the lock](ending-a-hold.md)
 - [A package never mends a stale read](stale-reads-are-errors.md)
 - [Two clocks date each commit](two-clocks.md)
 - [A promotion or a recovery that may leave two histories needs a word of its own](two-histories.md)

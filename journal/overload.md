@@ -82,3 +82,30 @@ neighbours' third now comes on top.
 
 Since these runs, a full backlog of reads no longer shuts out a database that has no read of its own under way. Otherwise four
 databases stuck on a dead pack store would have stopped every commit on their server. The runs were not repeated.
+
+## The oldest first
+
+Serving the newest first suited callers with a timeout of 100 ms. The main job's wait for 5 s, so shedding saved nothing, and a queue of 0.2 s became waits of 4 s.
+The oldest were refused, and came back at the end of the line.
+
+The queue now goes in order, and a refused caller keeps its place for 2 s. That alone would refuse every request of a long queue once, at two fifths of the cost of serving it.
+So a process is told once in 2 s, and its first request may otherwise stay. It withdraws that when its busy timeout is over, as writers always did. Its other
+requests are refused as before, which narrows its gate. An extension of 0.1.0 withdraws no reader, and is still refused each time.
+
+A request could have said how long it will wait. But a busy handler tells that only by being called. Not built.
+
+**What I got wrong: a request that is kept waiting is not free.** Its process probes five times a second. Beside 5,000 new clients the older ones waited 15 to 21 s,
+and the newcomers 26 to 32 s, where aebd363 had taken 5 s on a quicker host. A process that has been refused now stays quiet for twice the absence that it was given, which grows with the crowd.
+It finds a paused owner later by as much, 2 s at most. Each entry of a line is also boxed now, since one that entered the middle moved the rest.
+
+Neither cure was measured. Three crowds side by side on a shared host only drowned it, aebd363's too.
+
+That run also had a line of their own for new processes, with an eighth of the admissions. It keeps a crowd waiting, and so probing, for longer, and was taken out again.
+It is in the commit "Give a crowd of new processes a line of its own", and is worth another try on an idle machine.
+
+**Threads.** Eight could wait for a stuck or overloaded database, which is all that a small pool has. It is now half of the pool at most. A server that is slow, but keeps nobody waiting for 0.25 s, can still hold them all,
+and so can a lock: an error before the busy timeout is over would be wrong there.
+
+**A tenant's large commits** take turns across its databases while another tenant writes. Beside eight databases that each commit 500 KB without a pause, a neighbour's median commit went from 5.4 ms to 48 ms before, and to 10.5 ms now.
+It costs that tenant much: one commit of over 64 KB at a time on each server, with twice its length as a rest. A flood of small commits is still not shared out.
+The script that showed it compared two times, and so left the suite with its bug.

@@ -84,3 +84,39 @@ The rest held.
 
 Three runs of each in turns, on 32 cores. A machine that returned empty stalled commits for 3.2, 3.2 and 3.2 s on aebd363, and for at most 0.1 s afterwards, in three returns of each run. Beside four endless loops,
 the database moved after 9, 15 and 7 s on aebd363, and after 5, 4 and 3 s. So there the old code did move it, only later. On a host whose other cores were full, neither version's result meant anything.
+
+## All faults again
+
+This is after [spare time](background-work.md) and [the oldest first](overload.md#the-oldest-first), and before the cure for probes. The same 200 processes offered the same 2,300 a second.
+**It is no fair repeat.** To fit the time, four clusters ran side by side on 32 virtual cores, and aebd363 did not run beside them. An owner then carried 2,800 to 3,600 a second, where it had carried 4,500.
+So the faults met 65 to 85% of its capacity and not half, and a backlog drained several times as slowly. Whether some of that is the code's was not found out. In the second run it was behind with no fault at all.
+
+| the longest wait, in seconds | three runs | the longest write, once begun | aebd363 at half load: wait, write |
+| --- | --- | --- | --- |
+| no fault, 200 s | 1.3, 6.5, 1.1 | | 1.4 |
+| owner killed | 0.6, 5.1, 0.5 | 0.2 to 0.3 | 0.4, 0.3 |
+| owner paused | 1.5, 6.9, 2.4 | 0.9 to 1.2 | 3.2 and 15.8, 2.3 and 5.3 |
+| one hog | 1.2, not reached, 4.2 | 0.2 | 0.1, 0.1 |
+| four hogs | 4.7, 3.5, 6.8 | 0.5 to 0.6 | 5.8 to 19.3, 4.0 to 5.5 |
+| owner hears no client | 4.6, 1.9, 2.2 | 1.0 to 3.4 | 1.7, 1.6 |
+| no client hears the owner | 5.1, 7.8, 7.7 | 1.8 to 4.0 | 2.7 and 4.5, 2.1 |
+| its machine hears nothing | 2.9, 12.1, 1.6 | 1.2 to 1.4 | 0.9, 0.7 |
+| etcd's leader killed | 0.5, 0.7, 2.1 | 0.5 | 0.4, 0.4 |
+| etcd's leader paused | 0.8, 3.3, 7.7 | 0.4 to 0.6 | 0.6, 0.5 |
+| its flushes take 100 ms | 1.7, 9.6, 1.6 | 1.4 to 1.6 | 8.3 and 7.6, 4.5 and 3.1 |
+| its flushes take 1 s | 0.8, 2.9, 0.8 | 0.5 to 0.6 | 0.5, 0.4 |
+| OSD paused | 0.3, 0.3, 0.7 | 0.1 to 0.2 | 0.1, 0.1 |
+| gateway paused | 0.1, not reached, 0.5 | 0.1 to 0.2 | 0.04, 0.04 |
+| 1% of packets lost | 0.5, 0.5, 1.1 | 0.4 | 0.6, 0.5 |
+| three times the load | 8.8, 6.7, 8.0 | 0.2 | 7.0 and 6.6, 2.9 and 1.4 |
+| 5,000 new clients | 21, 20, 15 | 1.5 to 1.8 | 4.7 and 5.1, 3.9 |
+| rolling restart | 10, 36, 12 | 0.6 to 1.0 | 2.7, 1.8 |
+| machine lost, and back empty | 4.5, not reached, 3.3 | 1.0 | 9.2, 3.1 |
+
+Of 18 faults, 6, 3 and 4 were within their bounds. The ten clusters that ended in time had every answer right. In the third run a paused leader was followed by a move of the database, whose cause was not seen.
+
+What it does show is the order: under three times the load no write took over 0.2 s once begun. The long waits are backlog, which only capacity drains.
+So what stands in the way is the owner's one core, which [relays](relays.md) are to relieve, and then the second that it takes to find a paused or mute owner.
+
+**A slow disk is found sooner.** The mean of a second's flushes hid the fault until the quick ones were out of it, and a second window followed. A busy leader is now timed with a read ten times a second,
+and a slow one starts a window of 0.25 s. The table's row has both changes. It was not measured alone.
