@@ -222,6 +222,31 @@ fn rows_that_are_appended_fill_their_pages_and_rows_that_are_deleted_give_them_b
 }
 
 #[test]
+fn rows_that_are_scattered_fill_their_pages_about_as_sqlite_does() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut db = Connection::open_in_memory().unwrap();
+    db.execute_batch(&format!("PRAGMA page_size = 1024; {SCHEMA}")).unwrap();
+    let mut theirs = File::of(&mut db);
+    let mut ours = theirs.clone();
+    for _ in 0..150 {
+        let insert = |_| {
+            let (id, key, length) = (random.i64(..), random.u64(..1 << 40), random.usize(20..50));
+            format!(
+                "INSERT INTO t VALUES ({id}, {key}, zeroblob({length})); INSERT INTO w VALUES ({key}, {id});"
+            )
+        };
+        db.execute_batch(&(0..60).map(insert).collect::<String>()).unwrap();
+        let before = std::mem::replace(&mut theirs, File::of(&mut db));
+        ours.apply(&changes_between(&before, &theirs)).unwrap();
+    }
+    let copy = ours.open();
+    assert_eq!(copy.query_row("PRAGMA integrity_check", [], |row| row.get(0)), Ok("ok".to_string()));
+    assert!(dump(&copy) == dump(&db));
+    let [ours, theirs] = [ours, theirs].map(|file| file.pages.len());
+    assert!(100 * ours <= 106 * theirs, "{ours} pages against {theirs}");
+}
+
+#[test]
 fn damaged_pages_and_invented_changes_give_errors_and_no_panic() {
     let mut random = fastrand::Rng::with_seed(1);
     let mut db = Connection::open_in_memory().unwrap();

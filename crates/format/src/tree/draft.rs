@@ -16,8 +16,8 @@ pub struct Draft<P, V> {
     /// Numbers that it took from the vacancies, and has given up again.
     spare: Vec<PageNo>,
     pub(super) check: EditCheck,
-    /// Whether a page that is nearly empty is joined to a neighbour. An empty one always is.
-    pub(super) joins_sparse_pages: bool,
+    /// Whether a page that is nearly empty is joined to a neighbour, and a full one shares its cells. An empty one is always joined.
+    pub(super) uses_neighbours: bool,
 }
 
 /// What a [`Draft`] comes to.
@@ -39,13 +39,13 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
             edits: Edits::default(),
             spare: Vec::new(),
             check: EditCheck::default(),
-            joins_sparse_pages: true,
+            uses_neighbours: true,
         }
     }
 
     /// For pages that will not last, where a neighbour is not worth fetching.
     pub fn leaving_sparse_pages(self) -> Self {
-        Self { joins_sparse_pages: false, ..self }
+        Self { uses_neighbours: false, ..self }
     }
 
     /// The edits. They are of no use if a change has failed.

@@ -1,7 +1,8 @@
 //! Applying a change to a tree.
 //!
-//! Nearly every change rewrites a few bytes of one leaf. A page that overflows is split in two, and one that has
-//! become nearly empty is joined to a neighbour. Either way its parent is then changed in the same manner.
+//! Nearly every change rewrites a few bytes of one leaf. A page that overflows shares its cells with a neighbour, and if both
+//! neighbours are full the three become four. That leaves pages about as full as SQLite does. One that has become nearly empty is
+//! joined to a neighbour. Either way its parent is then changed in the same manner. journal/filling-pages.md has the figures.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -21,6 +22,10 @@ use crate::{Page, PageNo};
 
 /// A page that has shrunk to less than this share of its size is joined to a neighbour.
 const SPARSE: usize = 4;
+/// Two pages share their cells only if that leaves this share of them free. Otherwise they would soon have to again.
+const SLACK: usize = 50;
+/// A draft that has written this much splits a page in two, and leaves its neighbours alone. Its writer may have a limit.
+const MOST_BYTES_TO_SHARE: usize = 2 << 20;
 
 /// Some of a page's cells, and what takes their place.
 struct Splice {
@@ -31,7 +36,7 @@ struct Splice {
 }
 
 /// What a page holds or should hold, however much that is.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Contents<'a> {
     bodies: Vec<&'a [u8]>,
     /// One more than the bodies, or none in a leaf.
@@ -198,7 +203,7 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
             if let Some(edited) = in_place(&page, &splice)? {
                 let is_sparse = match path.is_empty() {
                     true => edited.used() == 0 && node(&page).is_interior(),
-                    false if self.joins_sparse_pages => edited.used() < page.len() / SPARSE,
+                    false if self.uses_neighbours => edited.used() < page.len() / SPARSE,
                     false => edited.used() == 0,
                 };
                 if !(shrinks && is_sparse) {
@@ -210,6 +215,8 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
             let Some(parent) = path.last() else { return self.store_root(tree, contents, is_append) };
             splice = if shrinks {
                 self.join(tree, parent, contents)?
+            } else if !is_append && let Some(shared) = self.share(tree, parent, &contents)? {
+                shared
             } else {
                 let parts = self.store(tree, &[number], &contents, is_append)?;
                 Splice { cells: parent.index..parent.index, ..parts }
@@ -230,16 +237,71 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         let is_left = parent.index == divider;
         let neighbour = tree.read(if is_left { right } else { left }, self)?;
         let other = Contents::of(&neighbour)?;
-        if left == right || other.children.is_empty() != own.children.is_empty() {
+        if left == right {
             return Err(Error::Malformed);
         }
         let (mut all, rest) = if is_left { (own, other) } else { (other, own) };
-        if !all.is_table_leaf(tree) {
-            all.bodies.push(above.body(divider).ok_or(Error::Malformed)?);
-        }
-        all.bodies.extend(rest.bodies);
-        all.children.extend(rest.children);
+        all.append(tree, above.body(divider), &rest)?;
         Ok(Splice { cells: divider..divider + 1, ..self.store(tree, &[left, right], &all, false)? })
+    }
+
+    /// Spreads contents that overflow their page over its neighbours too. Returns the parent's change, or `None` if the page is
+    /// better left to itself. A neighbour that is not at hand is not waited for.
+    fn share(&mut self, tree: &BTree, parent: &Step, own: &Contents<'_>) -> Result<Option<Splice>, Error> {
+        let (size, above) = (self.page_size(), node(&parent.page));
+        if !self.uses_neighbours
+            || own.bytes() <= own.room(size)
+            || self.weight() * size > MOST_BYTES_TO_SHARE
+        {
+            return Ok(None);
+        }
+        // As in SQLite, the first child and the last have both neighbours on one side.
+        let first = parent.index.saturating_sub(1).min(above.cell_count().saturating_sub(2));
+        let (mut numbers, mut pages) = (Vec::new(), Vec::new());
+        for at in first..=above.cell_count().min(first + 2) {
+            let number = above.child(at).filter(|it| !numbers.contains(it)).ok_or(Error::Malformed)?;
+            numbers.push(number);
+            pages.push(match (at != parent.index).then(|| tree.read(number, self)) {
+                None | Some(Err(Error::Missing(_))) => None,
+                Some(page) => Some(page?),
+            });
+        }
+        let mut family = Vec::new();
+        for (at, page) in (first..).zip(&pages) {
+            let contents = if at == parent.index {
+                Some(own.clone())
+            } else {
+                page.as_deref().map(Contents::of).transpose()?
+            };
+            self.spend(VALUE * contents.as_ref().map_or(0, |it| it.bodies.len()))?;
+            family.push(contents);
+        }
+        let place = parent.index - first;
+        let neighbours = [place.wrapping_sub(1), place + 1].into_iter();
+        let emptiest = neighbours.filter_map(|at| Some((family.get(at)?.as_ref()?.bytes(), at))).min();
+        let Some((_, other)) = emptiest else { return Ok(None) };
+        let pair = place.min(other)..place.max(other) + 1;
+        let all = if family.iter().all(Option::is_some) { 0..family.len() } else { pair.clone() };
+        for (members, count, slack) in [(pair, 2, size / SLACK), (all.clone(), all.len() + 1, 0)] {
+            let mut together = family[members.start].clone().unwrap_or_default();
+            for at in members.clone().skip(1) {
+                together.append(
+                    tree,
+                    above.body(first + at - 1),
+                    family[at].as_ref().ok_or(Error::Malformed)?,
+                )?;
+            }
+            if together.bytes() <= count * (own.room(size) - slack)
+                && let Some(parts) = together.even_parts(tree, count, size)
+            {
+                let cells = first + members.start..first + members.end - 1;
+                return Ok(Some(Splice {
+                    cells,
+                    ..self.store_parts(tree, &numbers[members], &together, &parts)?
+                }));
+            }
+        }
+        Ok(None)
     }
 
     /// A root keeps its number, so the tree grows and shrinks below it.
@@ -267,9 +329,21 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         contents: &Contents<'_>,
         is_append: bool,
     ) -> Result<Splice, Error> {
-        let (size, mut parts) = (self.page_size(), Vec::new());
+        let mut parts = Vec::new();
+        contents.divide(tree, 0..contents.bodies.len(), self.page_size(), is_append, &mut parts)?;
+        self.store_parts(tree, old, contents, &parts)
+    }
+
+    /// The same, with the cells that each page is to have.
+    fn store_parts(
+        &mut self,
+        tree: &BTree,
+        old: &[PageNo],
+        contents: &Contents<'_>,
+        parts: &[Range<usize>],
+    ) -> Result<Splice, Error> {
+        let size = self.page_size();
         self.spend(2 * VALUE * contents.bodies.len())?;
-        contents.divide(tree, 0..contents.bodies.len(), size, is_append, &mut parts)?;
         let mut splice = Splice { cells: 0..0, bodies: Vec::new(), children: Vec::new() };
         for (index, part) in parts.iter().enumerate() {
             let page = contents.to_page(tree, part.clone(), size).ok_or(Error::Malformed)?;
@@ -332,6 +406,50 @@ impl<'a> Contents<'a> {
         Ok(())
     }
 
+    /// Adds those of the page that comes after it, beyond their parent's `divider`.
+    fn append(&mut self, tree: &BTree, divider: Option<&'a [u8]>, next: &Self) -> Result<(), Error> {
+        if self.children.is_empty() != next.children.is_empty() {
+            return Err(Error::Malformed);
+        }
+        if !self.is_table_leaf(tree) {
+            self.bodies.push(divider.ok_or(Error::Malformed)?);
+        }
+        self.bodies.extend(&next.bodies);
+        self.children.extend(&next.children);
+        Ok(())
+    }
+
+    /// The bytes that all of its cells take.
+    fn bytes(&self) -> usize {
+        self.sizes(0..self.bodies.len()).sum()
+    }
+
+    /// Those that a page of its kind has for them.
+    fn room(&self, size: usize) -> usize {
+        size - if self.children.is_empty() { LEAF_HEADER } else { INTERIOR_HEADER }
+    }
+
+    /// Cuts its cells into so many parts of about one size, if each then has a cell and fits a page.
+    fn even_parts(&self, tree: &BTree, count: usize, size: usize) -> Option<Vec<Range<usize>>> {
+        let (promoted, end) = (usize::from(!self.is_table_leaf(tree)), self.bodies.len());
+        let (mut parts, mut start) = (Vec::new(), 0);
+        for left in (1..=count).rev() {
+            let rest = Some(start..end).filter(|rest| !rest.is_empty())?;
+            let (share, mut so_far) = (self.sizes(rest.clone()).sum::<usize>() / left, 0);
+            let is_within = |cell: &usize| {
+                so_far += cell;
+                so_far - cell / 2 <= share
+            };
+            let part = start..start + self.sizes(rest).take_while(is_within).count().max(1);
+            if self.sizes(part.clone()).sum::<usize>() > self.room(size) {
+                return None;
+            }
+            start = part.end + promoted;
+            parts.push(part);
+        }
+        Some(parts)
+    }
+
     /// Whether all of its cells stay when it is split. From any other page, one moves up to be the divider.
     fn is_table_leaf(&self, tree: &BTree) -> bool {
         self.children.is_empty() && tree.sort() == Tree::Table
@@ -353,7 +471,7 @@ impl<'a> Contents<'a> {
         parts: &mut Vec<Range<usize>>,
     ) -> Result<(), Error> {
         let total: usize = self.sizes(cells.clone()).sum();
-        if total + if self.children.is_empty() { LEAF_HEADER } else { INTERIOR_HEADER } <= size {
+        if total <= self.room(size) {
             parts.push(cells);
             return Ok(());
         }

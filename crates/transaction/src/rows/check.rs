@@ -43,7 +43,8 @@ where
             RowsUpTo(self.longest_row, noting),
             self.page_size,
             (self.highest.0..u32::MAX).map(|it| PageNo(it + 1)),
-        );
+        )
+        .leaving_sparse_pages();
         changes.iter().try_for_each(|change| draft.apply(change))?;
         let Edits { written, freed } = draft.finish();
 
