@@ -55,6 +55,8 @@ pub struct Options {
     pub cache_bytes: u64,
     /// Where to keep copies of what is read from packs.
     pub disk: Option<Arc<DiskCache>>,
+    /// Where to keep the current pages of busy databases that do not fit in memory.
+    pub presents: Option<Arc<crate::Presents>>,
     /// The folder of the commit store, if that is on this machine. Commits must leave room on its disk.
     pub commits_folder: Option<PathBuf>,
     /// A memtable is folded once it is this large. It bounds what a takeover has to replay.
@@ -100,6 +102,7 @@ impl Default for Options {
         Self {
             cache_bytes: 1 << 30,
             disk: None,
+            presents: None,
             commits_folder: None,
             fold_bytes: 16 << 20,
             fold_after: Duration::from_secs(45),

@@ -45,6 +45,16 @@ impl PageCache {
         self.live.get(&(cache_generation, page))
     }
 
+    /// The same, for a look that is no reason to keep the page.
+    pub fn peek_live(&self, cache_generation: CacheGeneration, page: PageNo) -> Option<Built> {
+        self.live.peek(&(cache_generation, page))
+    }
+
+    /// Whether a new page is about to push another out.
+    pub fn is_full(&self) -> bool {
+        self.live.weight() >= self.live.capacity() / 16 * 15
+    }
+
     pub fn set_live(&self, cache_generation: CacheGeneration, page: PageNo, built: Built) {
         self.live.insert((cache_generation, page), built);
     }

@@ -35,7 +35,7 @@ pub(crate) struct Head {
 /// One database's keys.
 #[derive(Clone)]
 pub(crate) struct Keys {
-    id: DatabaseId,
+    pub id: DatabaseId,
     pub fence: Bytes,
     pub head: Bytes,
     pub manifest: Bytes,

@@ -1,4 +1,4 @@
-//! Reading pages as of any version: from the cache, else from the memtable and the layers.
+//! Reading pages as of any version: from the cache, else from the memtable and the local file of the present or the layers.
 
 use std::collections::VecDeque;
 
@@ -7,6 +7,7 @@ use pagefold_format::{Checksum, PageNo, PageSet, Version, pages_above};
 
 use crate::layer::{Layer, Packs};
 use crate::offload::offload;
+use crate::present::Present;
 use crate::revision::{Built, Chain};
 use crate::state::{PublishedHead, State};
 use crate::{Commit, Error, Stored, Versions};
@@ -55,7 +56,7 @@ impl Versions {
         }
         missing.sort_unstable();
         missing.dedup();
-        let built = Box::pin(self.build(&self.archive.packs, &missing, version)).await?;
+        let built = Box::pin(self.load(missing, version)).await?;
         for (page, built) in &built {
             let state = self.state.read();
             if state.is_quiet_since(version) && state.memtable.next_change(*page, version).is_none() {
@@ -66,6 +67,20 @@ impl Versions {
             built.binary_search_by_key(page, |(page, _)| *page).ok().map(|at| built[at].1.stored.clone())
         };
         Ok(pages.iter().zip(cached).map(|(page, hit)| hit.unwrap_or_else(|| find(page))).collect())
+    }
+
+    /// As [`build`](Self::build), from the file of the present as far as that can give them.
+    async fn load(&self, mut pages: Vec<PageNo>, version: Version) -> Result<Vec<(PageNo, Built)>, Error> {
+        let generation = self.published.load().cache_generation;
+        let mut found = Present::read(self, &pages, version).await;
+        pages.retain(|page| found.binary_search_by_key(page, |(page, _)| *page).is_err());
+        if !pages.is_empty() {
+            let built = self.build(&self.archive.packs, &pages, version).await?;
+            Present::note_miss(self, &built, version, generation);
+            found.extend(built);
+            found.sort_unstable_by_key(|(page, _)| *page);
+        }
+        Ok(found)
     }
 
     /// The pages of a commit, above a length, that are not free.

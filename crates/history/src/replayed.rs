@@ -15,6 +15,7 @@ use crate::log::{self, Log};
 use crate::manifest::Manifest;
 use crate::memtable::Segment;
 use crate::offload::offload;
+use crate::present::Present;
 use crate::reread::Keeper;
 use crate::state::State;
 use crate::{Archive, Error, Versions, commits};
@@ -155,7 +156,7 @@ impl Replayed {
                     old.replace_with(new);
                     old.clone()
                 }
-                None => Arc::new(new),
+                None => Present::introduce(new, keys.id),
             };
             *slot = Some(Self { stored, layer_refs, versions });
         }

@@ -100,7 +100,15 @@ impl Chain {
         self.replay(|_| {})
     }
 
-    /// The same, and it shows `visit` each content on the way.
+    /// The same for one that has all revisions since some content of the page, though perhaps no image.
+    pub fn build_over(mut self, base: Built) -> Result<Option<Built>, Error> {
+        self.0.retain(|(version, _)| *version > base.stored.written);
+        let below = if self.is_complete() { 0 } else { base.chain };
+        self.extend([(base.stored.written, Revision::Image(base.stored.page))]);
+        Ok(self.build()?.map(|built| Built { chain: built.chain + below, ..built }))
+    }
+
+    /// As [`Chain::build`], and it shows `visit` each content on the way.
     pub fn replay(mut self, mut visit: impl FnMut(&Stored)) -> Result<Option<Built>, Error> {
         let mut stored = match self.0.pop() {
             Some((written, Revision::Image(page))) => Stored { written, page },

@@ -9,6 +9,7 @@ use parking_lot::RwLock;
 
 use crate::manifest::Manifest;
 use crate::pins::Pins;
+use crate::present::Present;
 use crate::reread::Keeper;
 use crate::state::{PublishedHead, State};
 use crate::{Archive, Commit, Error, Pin, SpinThenPark};
@@ -22,6 +23,7 @@ pub struct Versions {
     /// It is replaced under the lock of the state, once the cache has all of a commit's pages.
     pub(crate) published: ArcSwap<PublishedHead>,
     pub(crate) pins: Arc<Pins>,
+    pub(crate) present: Present,
     /// A follower has none until it takes over.
     pub(crate) keeper: OnceLock<Weak<dyn Keeper>>,
     /// Until then, this catches up for a read whose layer the owner has deleted.
@@ -35,6 +37,7 @@ impl Versions {
             published: state.published_head().into(),
             pins: Pins::of(&state.manifest),
             state: SpinThenPark::new(RwLock::new(state)),
+            present: Present::default(),
             keeper: OnceLock::new(),
             follower: OnceLock::new(),
         }

@@ -84,7 +84,7 @@ pub use groups::CommitStores;
 pub use limits::Limits;
 pub use monitor::metrics_response;
 pub use ownership::RelayCount;
-pub use pagefold_history::{DiskCache, Options};
+pub use pagefold_history::{DiskCache, Options, Presents};
 pub use placement::Usage;
 pub use server::{Config, Server, StartError};
 pub use visitors::{Visitor, Visitors};

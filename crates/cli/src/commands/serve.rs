@@ -9,7 +9,9 @@ use bytesize::ByteSize;
 use futures::FutureExt;
 use pagefold_client::RENEW_AFTER;
 use pagefold_cluster::Surroundings;
-use pagefold_server::{CommitStores, Config, DiskCache, Examiner, Options, Places, RelayCount, Server};
+use pagefold_server::{
+    CommitStores, Config, DiskCache, Examiner, Options, Places, Presents, RelayCount, Server,
+};
 use pagefold_store::{Cells, Embedded, Etcd, Objects, files, space};
 
 use super::machine_metrics;
@@ -52,10 +54,11 @@ pub struct Args {
     /// The memory for pages
     #[arg(long, value_name = "SIZE", env = "PAGEFOLD_SERVER_CACHE", default_value = "1GiB")]
     cache: ByteSize,
-    // Gains: a takeover and one query took 12 ms from this cache against 61 from Ceph, in one run. Off unless
+    // Gains: a takeover and one query took 12 ms from copies of packs against 61 from Ceph, in one run. Those are off unless
     // packs are in S3, since a copy of a local folder would only take room. The gain over a folder was not
-    // measured. Turn it on if that folder is on a slow or remote disk. See journal/caches.md.
-    /// The room in DIR/cache for what is read from packs [default: with S3, half of the disk's free space, else 0]
+    // measured. Turn them on if that folder is on a slow or remote disk. See journal/caches.md and journal/present.md.
+    /// The room in DIR/cache for copies of packs, and for the current pages of databases that do not fit in memory [default: half
+    /// of the disk's free space; without S3, for current pages only]
     #[arg(long, value_name = "SIZE", env = "PAGEFOLD_DISK_CACHE")]
     disk_cache: Option<ByteSize>,
     /// The memory that one database's log may take when it is opened; one that needs more is set aside
@@ -222,6 +225,15 @@ impl Args {
         opened.inspect_err(|error| tracing::warn!(%error, "cannot cache packs on the local disk")).ok()
     }
 
+    /// Beside packs in a folder these still save reads and decompression, but are not worth a cache that a purge must find.
+    fn presents(&self, disk: Option<&Arc<DiskCache>>) -> Option<Arc<Presents>> {
+        match (disk.filter(|disk| disk.capacity() > 0), self.disk_cache) {
+            (Some(disk), _) => Some(Presents::within(disk.clone())),
+            (None, None) => Some(Presents::unnamed(self.data.clone())),
+            (None, Some(_)) => None,
+        }
+    }
+
     /// The data folder itself may hold other things, so one that exists keeps its mode.
     fn create_private_folders(&self) -> anyhow::Result<()> {
         files::create_folder(&self.data)
@@ -269,10 +281,12 @@ impl Args {
 
     fn config(self) -> anyhow::Result<Config> {
         self.create_private_folders()?;
+        let disk = self.open_disk_cache();
         let options = Options {
             cache_bytes: self.cache.as_u64(),
             replay_bytes: self.replay_memory.as_u64(),
-            disk: self.open_disk_cache(),
+            presents: self.presents(disk.as_ref()),
+            disk,
             commits_folder: self.etcd.is_empty().then(|| self.data.join("commits")),
             ..Options::default()
         };

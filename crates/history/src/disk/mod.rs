@@ -33,8 +33,8 @@ use tokio::time::{sleep, timeout};
 use self::copy::{Form, PackCopy};
 use self::index::{DISK_BLOCK, Index, Turn};
 use self::misses::Misses;
-use crate::Error;
 use crate::offload::offload;
+use crate::{Error, Presents};
 
 /// Warming up must leave most of the pack store's bandwidth to the reads that somebody waits for.
 const PARALLEL_COPIES: usize = 4;
@@ -66,6 +66,8 @@ const BLOCKS_SUFFIX: &str = ".blocks";
 pub struct DiskCache {
     folder: PathBuf,
     size: Option<u64>,
+    /// The part of that size which the files of the present have.
+    lent: AtomicU64,
     /// What the disk allowed at the last write.
     capacity: AtomicU64,
     index: Mutex<Index>,
@@ -112,6 +114,7 @@ impl DiskCache {
         let cache = Self {
             folder,
             size: size.into(),
+            lent: 0.into(),
             capacity: 0.into(),
             index: index.into(),
             writing: Mutex::default(),
@@ -123,6 +126,9 @@ impl DiskCache {
             readers: Semaphore::new(MOST_THREADS).into(),
             writers: Semaphore::new(MOST_THREADS).into(),
         };
+        if cache.size == Some(0) {
+            _ = fs::remove_dir_all(Presents::folder_in(&cache.folder));
+        }
         cache.make_room(0);
         Ok(Arc::new(cache))
     }
@@ -130,6 +136,16 @@ impl DiskCache {
     /// Where it is.
     pub fn folder(&self) -> &std::path::Path {
         &self.folder
+    }
+
+    /// The size that it has been told.
+    pub(crate) fn size(&self) -> Option<u64> {
+        self.size
+    }
+
+    /// Leaves this much of that to others, from its next write on.
+    pub(crate) fn lend(&self, bytes: u64) {
+        self.lent.store(bytes, Relaxed);
     }
 
     /// How many bytes it may hold at present.
@@ -369,11 +385,12 @@ impl DiskCache {
     }
 
     fn measure_capacity(&self) -> u64 {
+        let size = self.size.map(|size| size.saturating_sub(self.lent.load(Relaxed)));
         let Some(disk) = space::of(&self.folder) else {
-            return self.size.unwrap_or(self.capacity());
+            return size.unwrap_or(self.capacity());
         };
         let available = disk.free + self.index.lock().bytes;
-        let size = self.size.unwrap_or((available as f64 * SHARE_OF_DISK) as u64);
+        let size = size.unwrap_or((available as f64 * SHARE_OF_DISK) as u64);
         size.min(available.saturating_sub((disk.size / 10).min(MOST_LEFT_FREE)))
     }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use pagefold_format::DatabaseId;
 use tokio::time::{Instant, sleep};
 
-use crate::{Archive, Error};
+use crate::offload::offload;
+use crate::{Archive, Error, Presents};
 
 const GIVE_WAY_EVERY: Duration = Duration::from_secs(10);
 const COMPARE_EVERY: Duration = Duration::from_secs(24 * 3600);
@@ -18,8 +19,23 @@ impl Archive {
         self.options.disk.as_ref().map(|disk| disk.folder())
     }
 
-    /// Deletes what the disk cache has of packs that no longer exist: those that `homes` wrote, or else all.
+    /// The files of current pages, if this server keeps any.
+    pub fn presents(&self) -> Option<&Presents> {
+        self.options.presents.as_deref()
+    }
+
+    /// Deletes what the disk has of packs that no longer exist: those that `homes` wrote, or else all. The files of current pages
+    /// that were built from them go too.
     pub async fn forget_deleted_packs(&self, homes: Option<&[DatabaseId]>) -> Result<(), Error> {
+        if let Some(presents) = self.options.presents.clone() {
+            let homes = homes.map(<[_]>::to_vec);
+            let purged = offload(move || presents.purge(homes.as_deref())).await?;
+            purged.map_err(|error| Error::Unavailable(format!("the disk cache failed: {error}")))?;
+        }
+        self.forget_copies(homes).await
+    }
+
+    async fn forget_copies(&self, homes: Option<&[DatabaseId]>) -> Result<(), Error> {
         let Some(disk) = &self.options.disk else { return Ok(()) };
         let mut folders = BTreeMap::<String, BTreeSet<String>>::new();
         for pack in disk.packs().await? {
@@ -44,17 +60,20 @@ impl Archive {
         outcome
     }
 
-    /// Does that at once and then daily, and keeps the cache from filling the disk, until it is cancelled.
+    /// Does that for the copies at once and then daily, and keeps the cache from filling the disk, until it is cancelled.
     pub async fn keep_disk_tidy(&self) {
         let Some(disk) = &self.options.disk else { return std::future::pending().await };
         let mut due = Instant::now();
         loop {
             if Instant::now() >= due {
-                let is_done = self.forget_deleted_packs(None).await.is_ok();
+                let is_done = self.forget_copies(None).await.is_ok();
                 due = Instant::now() + if is_done { COMPARE_EVERY } else { COMPARE_AGAIN_AFTER };
             }
             sleep(GIVE_WAY_EVERY).await;
             _ = disk.shrink().await;
+            if let Some(presents) = self.options.presents.clone() {
+                _ = offload(move || presents.tidy()).await;
+            }
         }
     }
 }

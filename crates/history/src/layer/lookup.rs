@@ -15,7 +15,7 @@ use crate::revision::Chain;
 
 /// How many layers one read works on at once, and how many requests it makes at once to each.
 const PARALLEL_LAYERS: usize = 16;
-const PARALLEL_REQUESTS: usize = 16;
+const PARALLEL_REQUESTS: usize = 32;
 
 impl Packs {
     /// Completes the chains of distinct pages, in rising order, from `layers`, which are oldest first.
