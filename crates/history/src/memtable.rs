@@ -189,6 +189,22 @@ impl Memtable {
 
     /// The part of a page's chain that is newer than every layer that has the page.
     pub fn chain(&self, page: PageNo, version: Version, folded: Version) -> Chain {
+        self.chain_until(page, version, folded, |staged| staged.pages().contains(page.0))
+    }
+
+    /// The same with the older revisions too, if a large commit that is not folded has a delta of the page.
+    pub fn chain_around_staged(&self, page: PageNo, version: Version, folded: Version) -> Option<Chain> {
+        let mut staged = self.segments_after(folded).filter_map(|segment| segment.staged.as_ref());
+        staged.any(|it| it.has_delta(page)).then(|| self.chain_until(page, version, folded, |_| false))
+    }
+
+    fn chain_until(
+        &self,
+        page: PageNo,
+        version: Version,
+        folded: Version,
+        ends: impl Fn(&Staged) -> bool,
+    ) -> Chain {
         let mut chain = Chain::default();
         for segment in self.segments_after(folded).rev() {
             chain.extend(segment.split(page, version)[0].iter().rev().cloned());
@@ -197,7 +213,7 @@ impl Memtable {
                 chain.extend([(first, Revision::Free)]);
             }
             let staged = segment.staged.as_ref().filter(|staged| staged.layer.first <= version);
-            if chain.is_complete() || staged.is_some_and(|staged| staged.pages().contains(page.0)) {
+            if chain.is_complete() || staged.is_some_and(&ends) {
                 break;
             }
         }

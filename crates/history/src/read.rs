@@ -69,6 +69,24 @@ impl Versions {
         Ok(pages.iter().zip(cached).map(|(page, hit)| hit.unwrap_or_else(|| find(page))).collect())
     }
 
+    /// As [`build`](Self::build), from wherever is quickest. It leaves the page cache alone.
+    pub(crate) async fn peek_many(
+        &self,
+        mut pages: Vec<PageNo>,
+        version: Version,
+    ) -> Result<Vec<(PageNo, Built)>, Error> {
+        let PublishedHead { head, cache_generation, .. } = **self.published.load();
+        let live =
+            |page| self.archive.pages.peek_live(cache_generation, page).filter(|_| version <= head.version);
+        let mut found = Vec::new();
+        pages.retain(|page| {
+            live(*page).filter(|it| it.stored.written <= version).map(|it| found.push((*page, it))).is_none()
+        });
+        found.extend(Box::pin(self.load(pages, version)).await?);
+        found.sort_unstable_by_key(|(page, _)| *page);
+        Ok(found)
+    }
+
     /// As [`build`](Self::build), from the file of the present as far as that can give them.
     async fn load(&self, mut pages: Vec<PageNo>, version: Version) -> Result<Vec<(PageNo, Built)>, Error> {
         let generation = self.published.load().cache_generation;
@@ -163,12 +181,20 @@ impl Versions {
         page_count: u32,
     ) -> Result<Vec<(PageNo, Chain)>, Error> {
         self.reread(|| async {
-            let (manifest, with_staged, chains) = {
+            let (manifest, with_staged, around_staged, chains) = {
                 let state = self.state.read();
                 // Copying the list of layers would make each read cost more as the history grows.
                 let with_staged = state.staged_layers().next().map(|_| state.layers());
                 let chains = state.has(version).then(|| state.chains(pages, version, page_count));
-                (state.manifest.clone(), with_staged, chains)
+                let around = |(place, (page, _)): (usize, &(PageNo, Chain))| {
+                    Some((
+                        place,
+                        state.memtable.chain_around_staged(*page, version, state.manifest.folded.version)?,
+                    ))
+                };
+                let among = chains.iter().filter(|_| with_staged.is_some()).flatten();
+                let around_staged = Vec::from_iter(among.enumerate().filter_map(around));
+                (state.manifest.clone(), with_staged, around_staged, chains)
             };
             let Some(mut chains) = chains else {
                 manifest.pinned.commit(version).ok_or_else(|| self.no_such_version(version))?;
@@ -177,6 +203,7 @@ impl Versions {
                 return Box::pin(manifest.pinned_chains(packs, in_file.into_iter(), version)).await;
             };
             packs.complete(with_staged.as_ref().unwrap_or(&manifest.layers), version, &mut chains).await?;
+            around_staged.into_iter().for_each(|(place, chain)| chains[place].1.interleave(chain));
             Ok(chains)
         })
         .await
@@ -204,7 +231,7 @@ impl State {
 
     /// Whether the memtable has a revision for every change to a page since `version`. A follower's head can go back
     /// when it starts again from a new manifest.
-    fn is_quiet_since(&self, version: Version) -> bool {
+    pub fn is_quiet_since(&self, version: Version) -> bool {
         self.memtable.covers(version) && (self.reshaped..=self.head.version).contains(&version)
     }
 }

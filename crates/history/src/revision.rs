@@ -95,6 +95,14 @@ impl Chain {
         self.extend(older.0);
     }
 
+    /// Takes in revisions that lie among its own. Of two at one version, the other chain's counts.
+    pub fn interleave(&mut self, mut other: Self) {
+        other.0.append(&mut self.0);
+        other.0.sort_by_key(|(version, _)| std::cmp::Reverse(*version));
+        other.0.dedup_by_key(|(version, _)| *version);
+        self.append(other);
+    }
+
     /// The page, or `None` if it is free.
     pub fn build(self) -> Result<Option<Built>, Error> {
         self.replay(|_| {})

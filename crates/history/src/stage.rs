@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use pagefold_format::proof::ContentHash;
-use pagefold_format::{Checksum, Page, PageNo, PageSet, PageSize, Version};
+use pagefold_format::{Checksum, Delta, Page, PageNo, PageSet, PageSize, Version};
 
 use crate::layer::{Kind, Layer, LayerWriter, Root};
 use crate::offload::offload;
-use crate::revision::Revision;
+use crate::revision::{Built, Revision};
 use crate::{Archive, Commit, Error, History, Pin};
 
 /// A large commit on its way to the pack store. Dropping it abandons it, and its packs are swept.
@@ -21,6 +21,7 @@ pub struct Staging {
     checksum_change: Checksum,
     content_change: ContentHash,
     is_altered: bool,
+    keeps_deltas: bool,
     new_pages: Option<NewPages>,
 }
 
@@ -64,6 +65,7 @@ impl History {
             checksum_change,
             content_change: ContentHash::default(),
             is_altered: false,
+            keeps_deltas: false,
             new_pages: None,
         })
     }
@@ -73,6 +75,11 @@ impl Staging {
     /// Takes every page for a new one, whatever the base has there. Any of the first `most` can then be discarded.
     pub fn of_new_pages(self, most: u64) -> Self {
         Self { new_pages: Some(NewPages { numbers: PageSet::new(), parts: Vec::new(), most }), ..self }
+    }
+
+    /// Keeps a page that differs little from the base's as a delta. The commit's record must then change no staged page again.
+    pub fn with_deltas(self) -> Self {
+        Self { keeps_deltas: (self.history.archive.options.may_stage_deltas)(), ..self }
     }
 
     /// Takes some of those out of the checksum again. The commit's record must free them.
@@ -103,14 +110,14 @@ impl Staging {
             }
             self.last = *page;
         }
-        let replaced: Vec<u32> =
-            pages.iter().map(|(page, _)| page.0).filter(|page| *page <= self.kept()).collect();
-        let replaced = self.take_out(replaced.into_iter()).await?;
-        let written: Vec<_> =
-            pages.iter().filter_map(|(page, content)| Some((*page, content.clone()?))).collect();
-        self.content_change.remove(&replaced);
-        self.content_change.add(&offload(|| written.into_iter().collect()).await?);
-        for (page, content) in pages {
+        let replaced =
+            Vec::from_iter(pages.iter().map(|(page, _)| *page).filter(|page| page.0 <= self.kept()));
+        let replaced = self.history.versions.peek_many(replaced, self.base.version).await?;
+        replaced.iter().for_each(|(page, old)| self.checksum_change.toggle(*page, &old.stored.page));
+        let keeps_deltas = self.keeps_deltas;
+        let (revisions, content_change) = offload(move || compare(pages, &replaced, keeps_deltas)).await?;
+        self.content_change.add(&content_change);
+        for (page, content, revision) in revisions {
             if let Some(content) = &content {
                 let before = self.checksum_change;
                 self.checksum_change.toggle(page, content);
@@ -121,7 +128,7 @@ impl Staging {
                     new_pages.parts.push(Checksum(before.0 ^ self.checksum_change.0));
                 }
             }
-            self.writer.push((page, Version(0)), &content.map_or(Revision::Free, Revision::Image)).await?;
+            self.writer.push((page, Version(0)), &revision).await?;
         }
         Ok(())
     }
@@ -162,7 +169,36 @@ impl Staging {
     }
 }
 
+/// Each page with its content and what is stored of it, and what they all do to the hash of the pages that they replace.
+fn compare(
+    pages: Vec<(PageNo, Option<Page>)>,
+    replaced: &[(PageNo, Built)],
+    keeps_deltas: bool,
+) -> (Vec<(PageNo, Option<Page>, Revision)>, ContentHash) {
+    let mut change: ContentHash =
+        pages.iter().filter_map(|(page, content)| Some((*page, content.clone()?))).collect();
+    change.remove(&replaced.iter().map(|(page, old)| (*page, old.stored.page.clone())).collect());
+    let delta = |page: PageNo, content: &Page| {
+        let old = &replaced
+            [replaced.binary_search_by_key(&page, |(page, _)| *page).ok().filter(|_| keeps_deltas)?]
+        .1;
+        Some(Revision::Delta(Delta::between(&old.stored.page, content)))
+            .filter(|delta| old.has_room_for(delta))
+    };
+    let revise = |(page, content): (PageNo, Option<Page>)| {
+        let revision =
+            content.as_ref().map(|it| delta(page, it).unwrap_or_else(|| Revision::Image(it.clone())));
+        (page, content, revision.unwrap_or(Revision::Free))
+    };
+    (pages.into_iter().map(revise).collect(), change)
+}
+
 impl Staged {
+    /// Whether it has a page as a delta from the version before.
+    pub(crate) fn has_delta(&self, page: PageNo) -> bool {
+        self.root.pages.contains(page.0) && !self.root.replaced.contains(page.0)
+    }
+
     /// The staged pages of a record that was found in the log.
     pub(crate) async fn recover(layer: Layer, archive: &Archive) -> Result<Self, Error> {
         Ok(Self {

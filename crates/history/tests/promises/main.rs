@@ -12,6 +12,7 @@ mod jobs;
 mod log;
 mod mend;
 mod model;
+mod present;
 mod proof;
 mod pushed;
 mod scale;

@@ -262,3 +262,23 @@ async fn a_short_history_gets_fresh_images_only_once_the_disk_lacks_its_packs() 
         assert_eq!(requests_to_read(&world, &db, page, db.head().version).await, 1);
     }
 }
+
+#[tokio::test]
+async fn a_large_commit_keeps_deltas_that_are_read_over_whatever_is_not_yet_folded() {
+    let world = World::new();
+    let mut db = loaded(&world, 3000).await;
+    db.history.fold().await.unwrap();
+    let before = world.pack_bytes().await;
+    for round in 0..3 {
+        db.edit((1..=3000).step_by(50 + round)).await;
+        db.edit_in_bulk(1..=3000).await;
+    }
+    let kept = world.pack_bytes().await - before;
+    assert!(kept < 3 * 3000 * 150, "{kept} bytes for pages of 512, of which 60 have changed");
+    for _ in 0..2 {
+        db.check_window().await;
+        db.move_to(world.server()).await;
+        db.check_window().await;
+        db.history.collect_now().await.unwrap();
+    }
+}

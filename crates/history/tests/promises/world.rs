@@ -358,6 +358,14 @@ impl Database {
         self.prepare(page_size, page_count, BTreeMap::new(), edits).await
     }
 
+    /// Stages a few changed bytes for each page.
+    pub async fn edit_in_bulk(&mut self, pages: impl IntoIterator<Item = u32>) {
+        let Shape { page_size, page_count, .. } = self.head().shape;
+        let edits = pages.into_iter().map(|page| (page, Some(self.edited(page, page_size)))).collect();
+        let prepared = self.prepare(page_size, page_count, edits, BTreeMap::new()).await;
+        self.log(prepared).await;
+    }
+
     pub async fn edit(&mut self, pages: impl IntoIterator<Item = u32>) -> Commit {
         let prepared = self.prepare_edit(pages).await;
         self.log(prepared).await
@@ -392,13 +400,17 @@ impl Database {
         page_size: PageSize,
         page_count: u32,
         staged: BTreeMap<u32, Option<Page>>,
-        inline: BTreeMap<u32, Option<Page>>,
+        mut inline: BTreeMap<u32, Option<Page>>,
     ) -> Prepared {
         let (head, mut after) = self.versions.last().unwrap().clone();
         after.retain(|page, content| *page <= page_count && content.len() == page_size.bytes());
         let mut staging = None;
         if !staged.is_empty() {
             let mut stage = self.history.stage(head.version, page_size).await.unwrap();
+            if inline.is_empty() || head.version.0.is_multiple_of(2) {
+                inline.retain(|page, _| !staged.contains_key(page));
+                stage = stage.with_deltas();
+            }
             stage
                 .push(staged.iter().map(|(page, new)| (PageNo(*page), new.clone())).collect())
                 .await

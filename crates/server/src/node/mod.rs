@@ -129,6 +129,10 @@ impl Node {
         };
         let upgraded = groups.upgrade();
         let options = Options {
+            may_stage_deltas: {
+                let upgrade = upgrade.clone();
+                Arc::new(move || upgrade.is_complete(ProtocolVersion::V7))
+            },
             may_note_puts: Arc::new(move || upgraded.is_complete(ProtocolVersion::V7)),
             last_restart: Arc::new(last_restart),
             every_store: Some(Arc::new(move || Box::pin(every_store()))),

@@ -108,7 +108,8 @@ impl Owner {
                 let place = charge.budget().uploads(is_holder).admit(group, now()).ok_or(Refusal::NoRoom)?;
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
-                let staging = if is_new { staging.of_new_pages(MOST_DISCARDABLE) } else { staging };
+                let staging =
+                    if is_new { staging.of_new_pages(MOST_DISCARDABLE) } else { staging.with_deltas() };
                 let holding = charge.budget().uploads(false).holding_in(self.history.cell());
                 Upload { staging, progress, bytes: 0, charges: Vec::new(), holding, place }
             }

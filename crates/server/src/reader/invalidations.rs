@@ -23,9 +23,8 @@ const LONGEST_PATCH: usize = 1024;
 const PATCH_REACH: u64 = 2048;
 /// Nor does one that would get more bytes of them than this.
 const MOST_PATCH_BYTES: usize = 256 << 10;
-/// A client that has missed more pages than this is told to forget all. Every thread of every process asks, so the answer
-/// must not grow with the size of a commit.
-pub const MOST_TO_LIST: u64 = 16 * 1024;
+/// A span with more changes than this is left to the history, which names each page once.
+const MOST_TO_LIST: u64 = 16 * 1024;
 
 /// Every commit from some version to the head.
 pub struct Invalidations(SpinThenPark<RwLock<Lists>>);

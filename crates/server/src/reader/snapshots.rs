@@ -7,11 +7,14 @@ use pagefold_history::{Commit, Stored};
 use pagefold_protocol::transaction::{Answer, Changes, Fetched, LockHints, Lookup};
 use pagefold_protocol::{At, Refusal};
 
-use super::invalidations::MOST_TO_LIST;
 use super::{Reader, snapshot_of};
 use crate::budget::Budget;
 use crate::caller::Caller;
 use crate::refusal;
+
+/// A client that has missed more pages than this is told to forget all. The list then takes under a megabyte, which is less than the
+/// interior pages that it saves. The busiest database changes as many in most of a minute.
+const MOST_TO_LIST: u64 = 256 * 1024;
 
 impl Reader {
     /// Begins a transaction at the newest version. A writer comes here with its `lock_hints`, once its turn has come.
