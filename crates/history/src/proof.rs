@@ -23,6 +23,8 @@ use crate::{Commit, Error, Follower, History, Staged, Versions};
 const SMALL_BYTES: u64 = 64 << 20;
 /// The pages of one round. They are gathered under the history's lock, and held in memory twice.
 const ROUND_PAGES: u32 = 512;
+/// One commit with more is a round by itself, up to this many bytes. Beyond that its pages are read from the packs, twice.
+const LONE_BYTES: u32 = 32 << 20;
 /// Hashing fewer bytes than this takes less time than waking another thread to do it.
 const INLINE_BYTES: usize = 128 << 10;
 
@@ -139,7 +141,10 @@ impl State {
         for each in
             segment.commits[start..].iter().take_while(|it| staged.is_none() && it.commit.version <= to)
         {
-            let Some(left) = room.checked_sub(each.touched.page_count().max(1)) else { break };
+            let count = each.touched.page_count().max(1);
+            let may_be_lone =
+                commits.is_empty() && count <= LONE_BYTES / each.commit.shape.page_size.bytes() as u32;
+            let Some(left) = room.checked_sub(count).or(may_be_lone.then_some(0)) else { break };
             let revise = |page| Some((page, segment.revision(page, each.commit.version)?.clone()));
             // A page that was dropped has no revision.
             let Some(revisions) = each.touched.pages().map(PageNo).map(revise).collect() else { break };

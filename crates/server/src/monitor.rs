@@ -265,6 +265,11 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
         );
         registry.register("pack_store_size_bytes", "That cell's size", ConstGauge::new(space.size as f64));
     }
+    if let Some(presents) = node.archive.presents() {
+        let (reads, bytes) = (ConstCounter::new(presents.reads()), ConstGauge::new(presents.bytes() as f64));
+        registry.register("present_reads", "Pages read from the local files of current pages", reads);
+        registry.register("present_bytes", "The pages in those files", bytes);
+    }
     addition(&mut registry);
     metrics_response(&registry)
 }
