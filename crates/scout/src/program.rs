@@ -39,13 +39,16 @@ impl Program {
         use Opcode::*;
         let all = || self.routines.iter().flatten();
         let is_opening = |it: &&Instruction| matches!(it.opcode, OpenRead | OpenWrite | ReopenIdx);
-        let is_loop = |it: &&Instruction| matches!(it.opcode, Next | Prev) || it.listed.opcode == "VNext";
+        let is_loop =
+            |it: &&Instruction| matches!(it.opcode, Rewind | Next | Prev) || it.listed.opcode == "VNext";
         let mut openings = all().filter(is_opening);
         let (Some(Instruction { opcode: OpenRead, listed }), None) = (openings.next(), openings.next())
         else {
             return false;
         };
-        all().filter(is_loop).all(|it| it.listed.operands[0] == listed.operands[0])
+        // A subquery yields at one place, and is resumed at one. A list of `VALUES` yields for each row.
+        all().filter(|it| it.opcode == Yield).count() <= 2
+            && all().filter(is_loop).all(|it| it.listed.operands[0] == listed.operands[0])
     }
 }
 

@@ -100,7 +100,9 @@ fn statements_of_many_shapes_ask_for_their_pages_together() {
         false => format!("WITH o AS NOT MATERIALIZED ({SOME_ORDERS}) {sql}"),
     };
     let cases = STATEMENTS.iter().map(|sql| (with_orders(sql), vec![Value::Text(format!("{ids:?}"))]));
-    let cases = cases.chain([(list, ids.iter().copied().map(Value::Integer).collect())]);
+    let rows =
+        format!("SELECT pad FROM (VALUES {}) CROSS JOIN people ON id = column1", ["(?)"; 400].join(","));
+    let cases = cases.chain([list, rows].map(|sql| (sql, ids.iter().copied().map(Value::Integer).collect())));
     let mut slow = Vec::new();
     for (number, (sql, values)) in (1..).zip(cases) {
         let db = stranger(&pagefold, number, "");

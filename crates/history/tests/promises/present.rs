@@ -159,7 +159,7 @@ async fn every_version_is_right_through_any_commits_folds_collections_and_moves(
                 1..5 => db.history.fold().await.unwrap(),
                 5 => db.history.collect_now().await.unwrap(),
                 6..20 => sleep(Duration::from_millis(rng.u64(..400))).await,
-                20..30 => _ = follower.step().await.unwrap(),
+                20..30 => drop(follower.step().await),
                 30..50 => {
                     let versions =
                         follower.versions().filter(|_| rng.bool()).unwrap_or(db.history.versions());
