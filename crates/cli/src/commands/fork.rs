@@ -12,7 +12,6 @@ use crate::options::{self, When, busy_handler};
 use crate::output;
 use crate::pattern::CLEARING;
 use crate::scrub::scrub;
-use crate::source::Scratch;
 
 /// Make a new database from one version of another, without copying it
 ///
@@ -93,32 +92,36 @@ struct Clearing {
     offsets: Vec<u64>,
 }
 
+/// The size of a file's pages, and the hash of each, without what the header says of the file as a whole.
+fn hash_pages(file: &File) -> anyhow::Result<(usize, Vec<blake3::Hash>)> {
+    let mut start = [0; header::LENGTH];
+    file.read_exact_at(&mut start, 0)?;
+    let mut page = vec![0; Header::parse(&start).context("it is not a SQLite database")?.page_size.bytes()];
+    let (page_bytes, mut hashes) = (page.len(), Vec::new());
+    for offset in (0..file.metadata()?.len()).step_by(page_bytes) {
+        file.read_exact_at(&mut page, offset)?;
+        if offset == 0 {
+            header::unstamp(&mut page);
+        }
+        hashes.push(blake3::hash(&page));
+    }
+    Ok((page_bytes, hashes))
+}
+
 impl Clearing {
     /// `None` if there is nothing to clear.
     fn of(name: &Name, version: Version) -> anyhow::Result<Option<Self>> {
-        let (stored, cleared) = (download(name, version)?, Scratch::new()?);
-        if fs::copy(stored.file(), cleared.file())? == 0 {
+        let copy = download(name, version)?;
+        if fs::metadata(copy.file())?.len() == 0 {
             return Ok(None);
         }
-        scrub(&cleared.file())?;
-        let (stored, file, mut start) =
-            (File::open(stored.file())?, File::open(cleared.file())?, [0; header::LENGTH]);
-        file.read_exact_at(&mut start, 0)?;
-        let page_bytes = Header::parse(&start).context("it is not a SQLite database")?.page_size.bytes();
-        let read = |file: &File, offset| {
-            let mut page = vec![0; page_bytes];
-            file.read_exact_at(&mut page, offset)?;
-            if offset == 0 {
-                header::unstamp(&mut page);
-            }
-            anyhow::Ok(page)
-        };
-        let (stored_length, mut offsets) = (stored.metadata()?.len(), Vec::new());
-        for offset in (0..file.metadata()?.len()).step_by(page_bytes) {
-            if offset >= stored_length || read(&stored, offset)? != read(&file, offset)? {
-                offsets.push(offset);
-            }
-        }
+        // The pages' hashes take a 128th of the room that a second copy would.
+        let (_, stored) = hash_pages(&File::open(copy.file())?)?;
+        scrub(&copy.file())?;
+        let file = File::open(copy.file())?;
+        let (page_bytes, cleared) = hash_pages(&file)?;
+        let differing = cleared.iter().enumerate().filter(|(place, hash)| stored.get(*place) != Some(hash));
+        let offsets = Vec::from_iter(differing.map(|(place, _)| (place * page_bytes) as u64));
         Ok((!offsets.is_empty()).then_some(Self { version, file, page_bytes, offsets }))
     }
 
