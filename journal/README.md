@@ -91,6 +91,10 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Placing databases by capacity](placement.md)
 - [Comparing with PostgreSQL](postgres.md)
 - [Prefetch](prefetch.md)
+- [Prefetching by running a statement ahead](scout.md)
+- [A local file of the present](present.md)
+- [Filling pages](filling-pages.md)
+- [Batches, and what else a large database shows](large-databases.md)
 - [Checking the promises](promise-check.md)
 - [Digests, authors and the cluster's log](proof.md)
 - [Where the busiest database's time goes](quayline-profile.md)

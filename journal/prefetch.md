@@ -1,5 +1,7 @@
 # Prefetch
 
+The guess at lookups that is described here has since given way to [a scout](scout.md), and batches now overlap.
+
 ## The problem
 
 SQLite asks for one page at a time. With a round trip of 1 ms, the baseline (5701ed7) took 6 s to scan a

@@ -1,0 +1,41 @@
+# A local file of the present
+
+## The problem
+
+Fresh images are rationed to 1 MB a second, and the busiest database changes 24 MB of pages in that time. So its layers stay open, and a page that memory lacks takes a read in each one that has changed it.
+At 11 GB, after a million commits, a transaction of `peak` took 4.7 reads of packs and 3.6 times the server's time that it takes at 107 MB. Both rose with the history.
+
+## The design
+
+[Caches](caches.md) rejected a cache of pages, because each would have to be shown to be live. The first plan here was to write a page as it leaves memory, and to strike it out as a commit changes it.
+That puts a step into every append, and a follower, which often has only the delta, would lose each page that changes.
+
+Instead the file is a checkpoint. Its table is good through one commit, and a reader lays the memtable's later deltas over what it finds. One task moves the table forward four times a second.
+So no commit touches it, an owner and a follower use it alike, and a page that changes often is written once in each move.
+
+- **It is checked.** The table has each page's hash, in memory: 16 bytes a page. A hash in the slot would not catch a write that the disk has lost, and would make each slot straddle two blocks.
+- **It survives a restart on proof.** The table is saved each minute and at a stop, with its commit: version, time, id and the whole database's checksum. A history must have that very commit,
+  and the pages that it says have changed since are struck out. Nothing needs an fsync.
+- **A purge deletes it,** wherever it reaches the disk cache. A slot that is struck out is punched. Beside packs in a folder there is no disk cache on record, so the file has no name, and does not outlast its process.
+- **It is for those who need it.** A database gets one after 64 misses, if memory is full or too small for it. It is filled in spare time once the misses have cost about a quarter of what filling does.
+
+## The figures
+
+`peak` at 1,500 a second from 200 processes, with 1 ms on the link and for each read of a pack. The model is 1.1 GB with a cache of 110 MB, after 400,000 commits. One run each, on a shared machine with a load of 100 to 150 on 32 cores,
+and the disk was memory. So trust the reads, and the server's time only as a ratio. At 107 MB, which fits in memory, that was 455 µs.
+
+| the model | reads for each transaction | server, µs | of that at 107 MB | kept up |
+| --- | --- | --- | --- | --- |
+| before | 8.1 of packs | 1,740 | 3.8 | no: 710 a second |
+| more images: every layer closed | 2.2 of packs | 1,053 | 2.3 | no: 580 a second |
+| **the present** | 1.9 of the file, 0.006 of packs | 843 | 1.9 | yes |
+| the same after a restart | 1.9, and none of packs | 829 | 1.8 | yes |
+
+The images' row is that design at its best. The ration was not raised: `gc` closed every layer, and the file was turned off. That took 45 s of the server's CPU and wrote 1.5 GB. To stay so at the busiest database's
+rate would write 13 MB a second, which merges copy again and the history keeps, and each read would still wait for the pack store and decompress a block. The file costs a local disk as large as the database,
+and a write of each page that changes, which is 2 TB a day if that database never leaves its peak. Fresh images stay as they were, for the past and for a server that has no file yet.
+
+## What is left
+
+- Filling is slow on a machine that has no time to spare, which is when it is needed. With a load of over 100 and an owner that had fallen behind, 11 GB filled at under 4 MB a second. A standby that serves no reads has no file, so an owner that takes over starts from the packs.
+- A disk that must really seek was not measured. On this one every read went to a thread of its own, since `tmpfs` refuses reads that must not wait.

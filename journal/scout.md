@@ -1,0 +1,67 @@
+# Prefetching by running a statement ahead
+
+## The problem
+
+[The first prefetch](prefetch.md) guessed from pages alone. It followed one hop from a scan, and otherwise relied on a query reading at least one leaf in 16.
+That holds for 5,000 rows in 100 MB, and not in 11 GB. There a join of three tables took 3,117 round trips and 9 s, a list of 5,000 ids took 5,093, and a `DELETE` of 1,000 rows 1,242.
+
+## The options
+
+| | |
+| --- | --- |
+| More guesses from pages | Each shape needs its own, and nothing in a page tells of an `IN` list or of the index entries that a `DELETE` removes. |
+| The dry run, with its limit of 400 rows lifted | It is in the trusted core, must follow every path, and keeps an access set. It also starts again after each miss. |
+| A second SQLite connection, over a file that makes up the missing pages | It would follow any SQL. But a made-up leaf lacks the rowid that an index names, which ends the statement as corrupt, and the file is not told which rowid that is. Not built. |
+| Forking the machine at each missing page | No row is gone through twice, but sorters, limits and coroutines are shared by the forks. Not built. |
+| **One machine that trails SQLite, and a copy of it that runs ahead** | The first is exact, so limits, sorters and subqueries need no special care. The copy is thrown away, so it may guess. Each row is gone through once for each level that it misses. |
+
+The scout is a crate of its own, outside the trusted core. It shares values, opcodes and listings with the dry run, and has its own machine.
+
+## How far it goes
+
+- A missing page stands for one row of unknown values, and an unknown condition falls through, which in a `WHERE` means that the row matches.
+- Where the statement may stop, at a result row, it runs ahead four times as many instructions as lie behind it, and 600 at first. A write or an aggregate has no such place, and gets its whole window of 8 MB at once.
+- A scan passes over two missing leaves for each that it has read.
+- It is trusted only while its first missing page is SQLite's. Otherwise it asks for 32 pages at most, and ever more rarely.
+- Each miss pays for 40,000 instructions of catching up, so a long warm query with a few misses is not run twice.
+- A plain scan of one tree still goes by its interior pages, which costs nothing for each row.
+
+It calls nothing of the application's. SQLite's own functions of fixed arity are worked out in a scratch connection, as for a dry run. `generate_series` and `json_each` are imitated.
+A test counts the calls of a function, a replaced built-in, a collation, an update hook and an authorizer, and finds as many as on a local file.
+
+Up to four batches of 2 MB are in flight. A thread drains the socket meanwhile, since an application may think for minutes between two rows, and a server would not wait so long to send.
+
+It replaced the search for which columns of one tree are keys of another, and the inference of a tree's order. The rules for gaps and for the rest of a parent's children stay, for what a scout can't follow.
+
+## The figures
+
+One run each, from a new process and a new server, with 1 ms on the link and 1 ms for each read of a pack. The machine was shared, with a load of 40 to 400 on 32 cores, so the counts are exact and the times are upper bounds.
+
+| round trips; s | 1.1 GB, before | after | 11 GB, before | after, with 830,000 commits |
+| --- | --- | --- | --- | --- |
+| index range, 5,000 look-ups | 62; 1.3 | 19; 0.6 | 283; 2.2 | 30; 3.9 |
+| join of payments, bookings and customers | 2,644; 10.1 | 26; 1.1 | 3,117; 9.4 | 39; 4.5 |
+| join of customers, bookings and payments | 1,413; 6.8 | 22; 0.6 | | 37; 5.2 |
+| `IN` list of 5,000 ids | 202; 2.5 | 20; 0.2 | 5,093; 12.6 | 23; 1.5 |
+| `UPDATE` of 150 rows, beside writers | 281; 1.3 | 10; 0.5 | 302; 1.2 | 12; 1.2 |
+| `DELETE` of 1,000 rows | 1,077; 4.7 | 18; 0.6 | 1,242; 4.2 | 27; 2.7 |
+| full scan of 500 MB | 526; 9.4 | 260; 3.9 | | |
+
+The last column ran at a load of over 300, and the one before it on another day at a far lower one. The `IN` list receives 21 MB at 1.1 GB, where it received 183.
+
+What is left of the time is the server's. A join at 11 GB costs it 2.4 s of CPU for 14,000 reads of packs, and the scan 4.6 s, or 38 µs a page. On four threads that allows 0.6 s, and 430 MB a second. [The present](present.md) spares a busy database those reads.
+
+Eight shapes that were written afterwards ran through Python and better-sqlite3 at 1.1 GB: 5,000 bound ids, `json_each` into an outer join, `GROUP BY` with `LIMIT`, `NOT EXISTS`, a sorted join of three tables, a list of `VALUES`,
+a window function over a `GLOB`, and a filter by `date`. Seven took 18 to 49 round trips for 4,000 to 18,000 pages, of which under 1% went unused. The list is below.
+
+## Wrong guesses
+
+- I took a statement with `sqlite3_data_count` above 0 for one that is not being stepped. That holds in 3.40, where all of the first measurements were made. Newer versions keep the count while they look for the next row,
+  so each streaming query lost its scout after one row, and took 300 to 2,200 round trips. The test of 27 shapes found it.
+- A leaf that a scan passed over counted as one row towards a `LIMIT`. A join with `LIMIT 20000` then fetched 900 leaves too many. It now counts as the rows of the last leaf.
+- A program with one tree and no second loop was taken for a scan. A list of `VALUES` is a coroutine with no loop, and took 965 round trips. It was the one failure among eight shapes that were written afterwards.
+
+## What is left
+
+Keys from the application's functions, from variadic built-ins, from other virtual tables, from `temp` and from the transaction's own rows are unknown. A process that can't read SQLite's memory
+has lost the old guess at lookups. Of two cursors that are stepped in turn, only the newer gets a scout. The owner could go down the trees for a scout's keys, which would halve the round trips and save no read.
