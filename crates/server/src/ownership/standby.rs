@@ -333,7 +333,8 @@ impl Standbys {
                 // What fails is tried again after the next step.
                 _ = timeout(FOLLOW_EVERY, follower.preload()).await;
             }
-            if duty > Duty::Light {
+            // An owner with relays gets its digests with each fold, and so will the next.
+            if duty > least {
                 _ = timeout(FOLLOW_EVERY, in_spare_time(Arc::new(|| 0.0), follower.prove())).await;
             }
             let pause = match duty {
