@@ -28,3 +28,53 @@ A throwaway prototype, with no tokens, failover, staging, folds or digests, carr
 | Who completes page locks and the exclusive lock? | The owner, with pages. They are rare where relays are needed. | The relay. A page lock asks the sequencer again in the middle of reading pages, which would be another round trip. |
 | Where do new writers wait? | In the owner's admission queue, as all others do. | At the relay, for room that the owner hands out: a second queue, to save a few hundred bytes for each waiter. |
 | What does a relay prove? | A secret in the database's group of the commit store, over TLS's binding. The owner proves it too. | A secret for each appointment: whoever can read that can read this, and can write the log. The secret of `contact.rs`, which is in the pack store, where another cluster may read it. |
+
+## What it carries
+
+These are single runs at a358b466, on 32 cores that ran nothing else, without LTO, TLS or Ceph. Eight servers had one core each, and paid 35 µs for each send or receive and 7 ns a byte.
+Seven were relays. There were three etcd members, links of 1 ms, 200 MB with AUTOINCREMENT, and 300 processes of two threads. No old build ran beside them: aebd363 had carried 1,375 to 1,687 a second within the limits.
+
+| offered, and for how long | between batches, in all | reads: median, p99 | writes | owner | relays |
+| --- | --- | --- | --- | --: | --: |
+| 3,000 for 8 s | 500 µs | 6.9, 21 ms | 22, 39 ms | 56% | 30 to 43% |
+| 5,900 for 8 s, with the first fold after the import | 250 µs | 5.8, 31 | 27, 55 | 99% | 48 to 57% |
+| the same, under `perf` | 500 µs | 7.4, 40 | 31, 71 | 99% | 47 to 56% |
+| the same, after the run at 3,000 | 500 µs | 8.4, 1,331 | 34, 1,653 | 99% | 56 to 65% |
+| the same | 900 µs | 8.9, 220 | 33, 451 | 93% | 52 to 55% |
+| 5,900 for 8 s, after 30 s under `auto` | 500 µs | 10, 76 | 43, 128 | 95% | 74 to 95% |
+| **5,900 for 300 s** | 500 µs | 9.1, **80** | 42, **137** | **74%** | 77 to 83% |
+| 9,000 and 12,000 for 8 s | any | seconds | seconds | 85 to 100% | 82 to 100% |
+
+**So 5,900 a second is carried, but not within p99s of 25 and 100 ms, and not on 60% of the owner's core.** 3,000 is within them. The most that was served was 10,600 a second. Aborts stayed at 0.1% or less,
+no answer was wrong, and the database passed its check after the long run. During that run the machine's cores waited 157 s in all for their host, and 1% of the time was stolen.
+
+### Where the owner's 74% goes
+
+| part | of the core | how it is known |
+| --- | --: | --- |
+| the charge for 3,180 sends and 2,390 receives a second | 24% | counted |
+| all other work of the reactor and the log's thread: judging, decoding, system calls, and 280 writes a second to etcd | 44% | their times, less the charge |
+| other threads | 6% | |
+
+In the profile no one function is large. Judging is 12% of the core, appending 2.5% beside its sends, turning a commit into pages 4%, and decoding 2%.
+A commit of the run at 3,000 waited 1.2 ms for a batch and 3.0 for etcd. At a relay, a reader waited 0.9 ms for its vouch, and a writer's step 3.2 ms for its decision.
+
+### What was tried
+
+| change | gain |
+| --- | --- |
+| The gap between batches | In the short runs, at 250, 500 and 900 µs the reactor took 54%, 43 to 46% and 32% of the core, and the median read 5.8, 7.4 and 8.9 ms. It stays at 500: the owner and the reads both miss, and either move costs one of them. |
+| The log leaves only with a message that somebody waits for | Not measured by itself. With 280 writes and seven relays it can spare at most 2,000 sends a second, or 7% of the core. |
+| A relay answers an `Acquire` that wants no lock and no id | Not measured by itself. |
+| The owner reads a small database whole when a relay attaches, and is otherwise told which pages writers use | Before it, 7% of the owner's time went to loading pages in commits' turns, on a busy machine. The profile above has no such loads among its 75 largest entries. |
+| No relay hashes commits as they come | Each did, as a close standby does. Relays went from some 54% to 80% once the first fold was behind them, which is when that starts. So it is the likely cause, but a profile on a busy machine did not confirm it, and **the runs above were not repeated after this change.** |
+
+One wrong guess: that the prototype's 63% would hold. It did no folds, and had six relays.
+
+### What stands in the way
+
+- **Relays are too full for the reads' p99.** Half of a relay's time is the charge, for one send and one receive for each request of a client. Only more relays, or fewer requests, cut that.
+- **The owner pays for every relay.** It has 2,000 batches a second to share among them, so each added relay lengthens every wait. Two relays that forward the log and the vouches for the rest would end that. It is not built.
+- **The first fold after an import is the owner's own,** and fills its core for some seconds. See [jobs](relay-jobs.md#what-stays-with-the-owner).
+- **Large frames share the trunk,** so staging through a relay holds up its other clients. They have no connection of their own.
+- **A follower's region has no relays.** Its commits come by another way than the log writer, and are not pushed.
