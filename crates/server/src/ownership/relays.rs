@@ -30,7 +30,7 @@ const INVITE_EVERY: Duration = Duration::from_secs(2);
 /// One that has lost its owner stays on the clients' list for the first of these, which covers a failover. After the second it
 /// is replaced.
 const UNLISTED_AFTER: Duration = Duration::from_millis(1500);
-const REPLACED_AFTER: Duration = Duration::from_secs(5);
+const REPLACED_AFTER: Duration = Duration::from_secs(3);
 /// How long a new one may take to attach.
 const TO_WARM_UP: Duration = Duration::from_secs(60);
 /// How long one that is leaving goes on serving. By then every client that is at work has heard.
@@ -272,7 +272,7 @@ impl<'a> Team<'a> {
         }
         while staying(posts).len() < *wanted {
             let taken = Vec::from_iter(posts.iter().map(|it| it.address.clone()));
-            let is_fit = |it: &&Server| count != RelayCount::ByLoad || field.has_room(it);
+            let is_fit = |it: &&Server| count != RelayCount::ByLoad || field.can_bear(it);
             let Some(server) = field.best_to_add(&taken).filter(is_fit) else {
                 if self.lenders.1.is_none_or(|since| since.elapsed() > HEARTBEAT) {
                     self.lenders =

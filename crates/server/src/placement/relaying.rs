@@ -15,7 +15,7 @@ const HALF_FULL: f32 = 0.5;
 const AIMED_AT: f32 = 0.4;
 /// Below this part of a machine, a database is not what fills that, and could do with less.
 const QUARTER: f32 = 0.25;
-/// A server that is fuller with other work is no place for a relay.
+/// A server that is fuller with other work gets a relay only for want of another.
 const HAS_ROOM: f32 = 0.3;
 /// With fewer a second, its work is more likely an import or a scan, which one client makes and a relay would not share out.
 const FEWEST_REQUESTS: f32 = 500.0;
@@ -78,7 +78,8 @@ impl Sizer {
             Urge::Fewer => UNTIL_REMOVED,
         };
         let (_, due) = *self.pending.get_or_insert((urge, now + wait));
-        (now >= due.max(self.quiet_until)).then(|| {
+        // Relays that never attach must not be tried for ever.
+        (now >= due && (urge == Urge::Fewer || now >= self.quiet_until)).then(|| {
             self.pending = (urge == Urge::Fewer).then_some((urge, now + BETWEEN_REMOVALS));
             self.quiet_until = now + UNTIL_REPORTED;
             change
@@ -104,6 +105,7 @@ pub struct Field<'a> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Flaws {
     is_starved: bool,
+    is_too_full: bool,
     has_failed: bool,
     /// How many of the owner and the other relays are on its machine.
     shares_machine: usize,
@@ -144,7 +146,7 @@ impl<'a> Field<'a> {
             let wanted = ((count as f32 * growth).ceil() as usize).clamp(FEWEST, MOST);
             return Some((Urge::More, Change::Resize(wanted)));
         }
-        if let Some(crowded) = servers.iter().find(|it| it.is_starved || self.other_work(it) > HALF_FULL)
+        if let Some(crowded) = servers.iter().find(|it| !self.can_bear(it))
             && self.best_to_add(relays).is_some_and(|it| self.has_room(it))
         {
             return Some((Urge::Other, Change::Replace(crowded.address.clone())));
@@ -152,8 +154,12 @@ impl<'a> Field<'a> {
         (own_part < QUARTER && count > FEWEST).then(|| (Urge::Fewer, Change::Resize(count - 1)))
     }
 
-    /// Whether a server could be this database's relay and not be overloaded.
-    pub fn has_room(&self, server: &Server) -> bool {
+    /// Whether a server would be of any use as this database's relay.
+    pub fn can_bear(&self, server: &Server) -> bool {
+        !server.is_starved && self.other_work(server) <= HALF_FULL
+    }
+
+    fn has_room(&self, server: &Server) -> bool {
         !server.is_starved && self.other_work(server) <= HAS_ROOM
     }
 
@@ -193,6 +199,7 @@ impl<'a> Field<'a> {
         let others = Vec::from_iter(others.chain([self.owner]));
         Flaws {
             is_starved: server.is_starved,
+            is_too_full: !self.can_bear(server),
             has_failed: self.avoided.contains(&server.address),
             shares_machine: others.iter().filter(|it| host(&it.address) == host(&server.address)).count(),
             is_full: !self.has_room(server),

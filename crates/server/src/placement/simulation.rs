@@ -296,7 +296,7 @@ impl Fleet {
                 None => count,
             };
             for _ in relays.len()..wanted {
-                let best = field.best_to_add(&addresses(relays)).filter(|it| field.has_room(it));
+                let best = field.best_to_add(&addresses(relays)).filter(|it| field.can_bear(it));
                 relays.extend(best.map(|it| (number_of(it), self.now + WARM_UP_SECONDS)));
             }
             for _ in wanted..count {

@@ -255,3 +255,30 @@ async fn one_of_many_idle_databases_is_looked_at_again_and_gets_a_standby_once_i
     use_for(10, &a, last).await;
     assert_eq!([b.0.standbys.follows(), c.0.standbys.follows()].concat(), [(last, true)]);
 }
+
+/// These servers have no trunks, so their relays only ever warm up.
+#[tokio::test(start_paused = true)]
+async fn a_database_gets_relays_while_it_half_fills_its_owner_and_loses_them_minutes_later() {
+    let ([a, b, c], database) = three(&Stores::new()).await;
+    *a.0.handovers.relay_count.lock() = crate::RelayCount::ByLoad;
+    let relaying = || [&b, &c].map(|it| it.0.describe().unwrap().contains("databases that it relays: 1"));
+    use_for(30, &a, database).await;
+    assert_eq!(relaying(), [false; 2]);
+
+    *a.0.heartbeat.gauge.lock() =
+        Box::new(|| Some(Usage { used: 0.6, idle: 0.4, running: 0.4, ..Usage::IDLE }));
+    let entry = a.0.owners.entry(database).unwrap();
+    for _ in 0..150 {
+        (0..200).for_each(|_| entry.count_request());
+        entry.owner.served.work_time.add(Duration::from_millis(60));
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(relaying(), [true; 2]);
+    assert!(a.0.describe().unwrap().contains("shop has relays: 0 of 2 serving"));
+
+    *a.0.heartbeat.gauge.lock() = Box::new(|| Some(Usage::IDLE));
+    sleep(Duration::from_secs(200)).await;
+    assert_eq!(a.0.relayed_databases()[0].1.len(), 2);
+    sleep(Duration::from_secs(130)).await;
+    assert_eq!((relaying(), a.0.relayed_databases().len()), ([false; 2], 0));
+}
