@@ -160,3 +160,34 @@ fn large_transactions_and_the_past_go_through_relays_while_the_log_is_folded_and
     assert_eq!(reader.number("SELECT count(*) FROM t"), 0);
     reader.check();
 }
+
+#[test]
+fn an_operator_sees_the_relays_and_one_that_stays_away_is_replaced() {
+    let cluster = cluster();
+    let (db, pagefold) = (apart(&cluster, 0, ""), &cluster.pagefold);
+    let json = |words: &[&str]| pagefold.command(words).parse::<serde_json::Value>().unwrap();
+    let relays_but = |absent: &str| {
+        let mut relays = String::new();
+        crate::eventually("two relays were serving", || {
+            db.run("INSERT INTO beats VALUES (0)");
+            relays = json(&["info", "shop", "--json"])["relays"].as_str().unwrap_or_default().into();
+            relays.split(", ").count() == 2 && !relays.contains('(') && !relays.contains(absent)
+        });
+        relays
+    };
+    let relay = relay_of(&cluster, &db);
+    relays_but("nobody");
+    assert!(db.stat("relayed") > 0);
+    crate::eventually("top and status showed them", || {
+        db.run("INSERT INTO beats VALUES (0)");
+        let status = String::from_utf8(
+            pagefold.client(pagefold_tests::binary()).arg("status").output().unwrap().stdout,
+        );
+        json(&["top", "--every=1ms", "-n1", "--json"])[0]["relays"] == 2
+            && status.unwrap().contains("shop has relays: 2 of 2 serving")
+    });
+
+    let paused = cluster.signal(&relay, Signal::STOP);
+    relays_but(&relay);
+    kill_process(paused, Signal::CONT).unwrap();
+}

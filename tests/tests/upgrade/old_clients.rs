@@ -79,6 +79,7 @@ pagefold_tests::test_previous_release!(
     an_old_extension_that_was_ahead_of_a_copy_stays_refused_when_that_draws_level,
     the_releases_validate_each_other_by_rows,
     old_writers_and_new_ones_are_serializable_together,
+    old_writers_stay_with_the_owner_while_new_ones_use_its_relays,
     old_writers_keep_ordered_ids_in_order,
     old_writers_leave_no_gap_in_a_table_that_keeps_exact_ids,
 );
@@ -163,6 +164,18 @@ fn old_writers_and_new_ones_are_serializable_together(old: Release) {
         server.command(&["set", "shop", "validation", validation]);
         (0..10).for_each(|_| load.progress());
     }
+    load.check();
+}
+
+fn old_writers_stay_with_the_owner_while_new_ones_use_its_relays(old: Release) {
+    let cluster = Pagefold::with_relays(&[]);
+    let mut load = MixedLoad::start(&old, &cluster.url, &["shop"]);
+    // Each time the old ones keep their link to a server that may become a relay.
+    for _ in 0..2 {
+        let relay = cluster.until_relayed("commits", || load.progress());
+        cluster.command(&["move", "shop", &relay]);
+    }
+    cluster.until_relayed("commits", || load.progress());
     load.check();
 }
 
