@@ -181,6 +181,8 @@ pub struct Vouch {
     pub entry: Option<OpenEntry>,
     /// False if the owner has all of the database in memory.
     pub wants_pages: bool,
+    /// The edition of the database's roster, which the relay reads only when this changes.
+    pub roster: u64,
 }
 
 /// What an owner has granted a writer. One that begins it says all that a [`Vouch`] does.

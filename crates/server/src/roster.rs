@@ -1,15 +1,15 @@
 //! Which servers are a database's relays, and telling its clients.
 //!
-//! The owner writes the *roster*, which outlasts it, so relays stay through a failover. Each relay reads it, and stops once it
-//! is no longer named. All of this is advice: a relay that a client should not use refuses, or is merely slow.
+//! The owner writes the *roster*, which outlasts it, so relays stay through a failover. Each relay reads it when the owner tells of a
+//! change, and stops once it is no longer named. All of this is advice: a relay that a client should not use refuses, or is merely slow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pagefold_format::DatabaseId;
 pub use pagefold_protocol::placement::PostState;
 use pagefold_protocol::placement::{ListedRelay, RelayList};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -63,7 +63,11 @@ pub enum Part {
 
 /// The rosters of the databases that this server owns or relays, as it last saw them.
 #[derive(Default)]
-pub struct Rosters(RwLock<BTreeMap<(DatabaseId, Part), Arc<Roster>>>);
+pub struct Rosters {
+    all: RwLock<BTreeMap<(DatabaseId, Part), Arc<Roster>>>,
+    /// Those that a relay is to read again.
+    changed: Mutex<BTreeSet<DatabaseId>>,
+}
 
 /// Keeps a roster among those, until it is dropped.
 pub struct Kept<'a> {
@@ -78,7 +82,7 @@ pub struct Told(BTreeMap<DatabaseId, (u64, Instant)>);
 impl Rosters {
     /// Makes room for a roster. `None` if one is being kept for that part already.
     pub fn keep(&self, database: DatabaseId, part: Part) -> Option<Kept<'_>> {
-        let (mut all, key) = (self.0.write(), (database, part));
+        let (mut all, key) = (self.all.write(), (database, part));
         (!all.contains_key(&key)).then(|| {
             all.insert(key, Arc::default());
             Kept { rosters: self, key }
@@ -86,14 +90,23 @@ impl Rosters {
     }
 
     pub fn get(&self, database: DatabaseId) -> Option<Arc<Roster>> {
-        let all = self.0.read();
+        let all = self.all.read();
         let kept = all.range((database, Part::Owner)..=(database, Part::Relay));
         kept.map(|(_, roster)| roster).max_by_key(|it| it.edition).filter(|it| it.edition > 0).cloned()
     }
 
+    pub fn note_change(&self, database: DatabaseId) {
+        self.changed.lock().insert(database);
+    }
+
+    /// Whether that has been called since this last was.
+    pub fn take_change(&self, database: DatabaseId) -> bool {
+        self.changed.lock().remove(&database)
+    }
+
     /// The databases in which this server has a part.
     pub fn databases(&self, part: Part) -> Vec<DatabaseId> {
-        self.0.read().keys().filter(|(_, it)| *it == part).map(|(database, _)| *database).collect()
+        self.all.read().keys().filter(|(_, it)| *it == part).map(|(database, _)| *database).collect()
     }
 
     /// The list that is due to a connection which is using a database, if one is.
@@ -111,13 +124,13 @@ impl Rosters {
 
 impl Kept<'_> {
     pub fn set(&self, roster: Roster) {
-        self.rosters.0.write().insert(self.key, roster.into());
+        self.rosters.all.write().insert(self.key, roster.into());
     }
 }
 
 impl Drop for Kept<'_> {
     fn drop(&mut self) {
-        self.rosters.0.write().remove(&self.key);
+        self.rosters.all.write().remove(&self.key);
     }
 }
 

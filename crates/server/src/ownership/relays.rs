@@ -20,11 +20,12 @@ use crate::node::Node;
 use crate::owner_table::OwnerEntry;
 use crate::placement::Server;
 use crate::placement::relaying::{self, Change, Field, Sizer};
+use crate::relay::RelayState;
 use crate::roster::{Kept, Part, Post, PostState, Roster, Rosters};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
-/// How often a relay reads the roster.
-const READ_EVERY: Duration = Duration::from_secs(1);
+/// How often a relay reads the roster while it has no owner to tell it of a change.
+const READ_EVERY: Duration = Duration::from_secs(3);
 /// One that is not attached is invited this often, since it may have been restarted.
 const INVITE_EVERY: Duration = Duration::from_secs(2);
 /// One that has lost its owner stays on the clients' list for the first of these, which covers a failover. After the second it
@@ -165,7 +166,7 @@ impl<'a> Team<'a> {
 
         let mut homes = Vec::from_iter(posts.iter().map(|it| it.home));
         homes.extend([group.number, planner.members.home.number].iter().chain(&self.lenders.0));
-        let servers = planner.servers_of(homes, HEARTBEAT).await;
+        let servers = planner.servers_of(homes, LONGEST_BEAT).await;
         let attached = attached(&self.entry);
         // After an outage of the commit store nobody has reported lately, and that says nothing of a relay.
         let is_up = |post: &Post| {
@@ -309,9 +310,17 @@ pub async fn relay_while_named(node: &Arc<Node>, database: DatabaseId) {
         Ok::<_, Refusal>(is_named)
     };
     let dismissal = async {
-        // While the store is away, the owner could not have dismissed it.
-        while node.owners.accepting().is_ok() && is_named().await != Ok(false) {
-            sleep(READ_EVERY).await;
+        let (mut last_read, mut has_failed) = (Instant::now(), false);
+        while node.owners.accepting().is_ok() {
+            sleep(REVIEW_EVERY).await;
+            let may_miss_news = has_failed || node.relays.state(database) != Some(RelayState::Serving);
+            if node.rosters.take_change(database) || may_miss_news && last_read.elapsed() > READ_EVERY {
+                match is_named().await {
+                    Ok(false) => return,
+                    // While the store is away, the owner could not have dismissed it.
+                    outcome => (last_read, has_failed) = (Instant::now(), outcome.is_err()),
+                }
+            }
         }
     };
     if is_named().await == Ok(true) {

@@ -128,7 +128,12 @@ impl<'a> Field<'a> {
             let is_pressed = is_candidate((self.demand.requests, self.demand.cores), owner.supply)
                 && self.owner.report.load >= HALF_FULL * owner.supply;
             let wanted = if is_saturated(self.owner) { 2 * FEWEST } else { FEWEST };
-            return is_pressed.then_some((Urge::More, Change::Resize(wanted)));
+            // It may have lost all that it had, and would otherwise go on replacing them.
+            return Some(if is_pressed {
+                (Urge::More, Change::Resize(wanted))
+            } else {
+                (Urge::Fewer, Change::Resize(0))
+            });
         }
         let servers = Vec::from_iter(relays.iter().filter_map(|it| self.find(it)));
         let sum = |of: &dyn Fn(&Server) -> f32| servers.iter().map(|it| of(it)).sum::<f32>();

@@ -204,6 +204,7 @@ impl Relay<'_> {
     ) -> Result<Infallible, End> {
         let (invalidations, mut jobs, mut is_serving) =
             (&uplink.served.reader.invalidations, Jobs::default(), false);
+        let mut roster = None;
         loop {
             if !is_serving && pushed.is_level() {
                 is_serving = true;
@@ -218,6 +219,9 @@ impl Relay<'_> {
                 Down::Manifest(stored) => pushed.adopt_manifest(stored).await.map_err(End::astray)?,
                 Down::Vouch(Err(Refusal::NotOwner)) => return Err(End::Refused(Refusal::NotOwner)),
                 Down::Vouch(vouch) => {
+                    if vouch.as_ref().is_ok_and(|it| roster.replace(it.roster) != Some(it.roster)) {
+                        self.node.rosters.note_change(self.listed.database);
+                    }
                     if let Err(Refusal::Ailing(_)) = vouch {
                         doubt.notify_one();
                     }

@@ -142,6 +142,7 @@ impl Peer for Unasking {
                     stopwatch,
                     entry: None,
                     wants_pages: false,
+                    roster: 0,
                 }))));
             } else {
                 self.0.send(&frame::encode(frame::ONE_WAY, &message).unwrap());

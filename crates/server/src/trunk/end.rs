@@ -177,6 +177,7 @@ impl OwnerEnd {
             stopwatch: expiry::reading(),
             entry: owner.open_entry(),
             wants_pages: owner.trunks.warmth.wants_pages(),
+            roster: self.node.rosters.get(self.entry.id()).map_or(0, |it| it.edition),
         })
     }
 
