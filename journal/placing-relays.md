@@ -10,6 +10,7 @@ The owner keeps a *roster* in the commit store, and sends a letter to each serve
 | --- | --- | --- |
 | How long does an appointment last? | Until a roster no longer names it, under any owner. So relays attach to a new owner with no letter. | As long as the owner, like a standby's. A letter takes up to 500 ms, which is more than a failover should. |
 | How does a client hear of relays? | Whoever serves it sends the list unasked, at each change and every 5 s. A database without relays costs one look into an empty table. | In the answer to `Route`. That message can't change, any server gives it and would have to read the roster, and a client that has its owner never asks again. So a process's first transaction goes to the owner. |
+| How does a relay hear of a change? | Each of the owner's answers has the roster's edition, and the relay reads the roster when that changes. | Reading it every second, as at first. Calls are what a small etcd leader runs out of. |
 | Who decides how many? | The owner, by a pure function of the reports that it reads anyway. | The cell's planner. It would add a report and a letter to each step, and has no more to go by. Two owners may choose one idle server at once, and one of them leaves it after 10 s. |
 | What is a relay's load? | Its measured work for that database, in its report. | Its server's whole load. A relay beside other work would then never leave. |
 
@@ -50,3 +51,10 @@ Three things were nearly wrong:
 - A server that was the owner can be a relay the next moment, on the same link. So a relay serves only those who have sent `CompareVia`, which also keeps version 6 away.
 
 What is left: if a relay fails between the grant of a lock and the client's hearing of it, that lock stays for its 3 s, as after a reset link. The fault check showed one such stall of 3.7 s.
+
+## The fault check
+
+Three rounds with two relays for each database, on four servers and a machine that other work overloaded: 100 s of faults of relays, 200 s with the usual features and faults of servers, etcd and clients,
+and 120 s with two cells and a promotion. Packs were in folders. The first two had 51 faults in all, and 34,000 commits and 100,000 readers went through relays. No promise about data was broken.
+The first round found one false I/O error, after a blob's write was refused as busy, which has nothing to do with relays. The longest stall for a relay's own fault was 1.4 s, and for an owner that was cut off from
+its relays alone 2.3 s: they give up on it after a second, and their clients wait another.
