@@ -27,6 +27,7 @@ One check is new, for all workloads: no snapshot is older than one that anybody 
 In 500 seeds, 32,323 snapshots were taken at relays and 22,634 commits went through them, under 9,414 faults and 3,611 takeovers. No promise was broken. One seed had a stall, which is below.
 
 A trunk that answers its own questions is caught as a stale snapshot, and a test keeps it so. The simulated servers have no disk cache, so they come back only with empty disks, or paused with old memory.
+One run on a real cluster with disk caches covered the rest. A purge took an erased row off both relays' disks. Both were then killed, missed a fold, came back on their old disks, and served a sound database.
 
 ## What went wrong
 
