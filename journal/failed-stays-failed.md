@@ -149,6 +149,15 @@ under `PAGEFOLD_SQLITE_INTERNALS=off` or `never`, which is the price. A driver i
 **A write to an attached local file** was refused only if it came to our file. It is now refused as it starts. The script found that PDO had the same fault. It also found that a database which is attached
 inside the transaction, as it always is with `autocommit=False`, never heard the driver's `BEGIN`. Such a file now assumes the worst that the process's language may do.
 
+**An independent trial** ran random trees of savepoints, with new callbacks and an outage at random, and held what was saved against what had succeeded. It found two losses.
+
+| found | now |
+| --- | --- |
+| An inner savepoint had the outermost one's name, and its `RELEASE` went unheard in the empty transaction. The outermost `RELEASE` then passed for that one, and succeeded with nothing saved. That was 5 of 672 programs, and 2 of 74 in plain mode. | After unheard statements, a `RELEASE` of that name fails unless SQLite's own list has been read since. None of 1,015, and none of 114. |
+| In plain mode, the process's first trace callback was set in a transaction that had written. A write then failed on a read, SQLite rolled back unheard, and the next write was saved alone. The sweep missed it, since a process has only one first callback. | A read that fails in such a transaction looks whether its statement is heard. |
+
+Nothing was found in 131 programs that never roll back, with definitions, `WITH` and an authorizer that refuses pragmas. And 279 that set and remove authorizers, attach and detach gave the very results of a local file.
+
 ## Programs that still never recover
 
 A job with a definition or a `WITH` now does. After a change of rows the driver believes in a transaction, so whatever follows waits for `commit()` and may run. A leading `CREATE … IF NOT EXISTS` runs under `query_only`, and so succeeds only if it has nothing to do.

@@ -32,6 +32,8 @@ enum Opening {
     Other {
         outermost: Option<Name>,
         inner: Vec<Name>,
+        /// Whether some of those may have been released unheard.
+        may_be_stale: bool,
     },
 }
 
@@ -43,7 +45,7 @@ impl Default for Opening {
 
 impl Opening {
     fn by(outermost: Option<Name>) -> Self {
-        Self::Other { outermost, inner: Vec::new() }
+        Self::Other { outermost, inner: Vec::new(), may_be_stale: false }
     }
 
     /// As SQLite has it, in a transaction that is the application's own.
@@ -51,7 +53,7 @@ impl Opening {
         let Savepoints { names, has_begun_transaction } = host.savepoints()?;
         let mut names = names.iter().map(Name::new);
         Some(match has_begun_transaction {
-            true => Self::Other { outermost: names.next(), inner: names.collect() },
+            true => Self::Other { outermost: names.next(), inner: names.collect(), may_be_stale: false },
             false => Self::Begin,
         })
     }
@@ -80,6 +82,9 @@ impl Nesting {
         if !(has_failed || is_same && self.has_opened()) {
             (self.opening, self.goes_on) = (Opening::by(None), false);
         }
+        if let Opening::Other { inner, may_be_stale, .. } = &mut self.opening {
+            *may_be_stale |= !inner.is_empty();
+        }
         (self.was_open, self.has_missed) = (true, true);
         self.catch_up(host);
     }
@@ -94,7 +99,8 @@ impl Nesting {
     /// The same in the empty transaction, which has only the savepoints that were made in it.
     pub fn note_spell_in_stand_in(&mut self, host: &impl HostView) {
         self.was_open = true;
-        if let Opening::Other { inner, .. } = &mut self.opening {
+        if let Opening::Other { inner, may_be_stale, .. } = &mut self.opening {
+            *may_be_stale |= !inner.is_empty();
             let names = host.savepoints().unwrap_or_default().names;
             inner.extend(names.iter().skip(self.in_stand_in).map(Name::new));
             self.in_stand_in = names.len();
@@ -147,14 +153,15 @@ impl Nesting {
         if !releases && !statement.rolls_back_to_savepoint() {
             return false;
         }
-        let Opening::Other { outermost, inner } = &mut self.opening else {
+        let Opening::Other { outermost, inner, may_be_stale } = &mut self.opening else {
             self.is_releasing_inner = releases;
             return true;
         };
         let name = Name::of(statement);
         if let Some(at) = inner.iter().rposition(|it| *it == name) {
             inner.truncate(at + usize::from(!releases));
-            self.is_releasing_inner = releases;
+            let may_commit = *may_be_stale && outermost.as_ref().is_none_or(|it| *it == name);
+            self.is_releasing_inner = releases && !may_commit;
             return true;
         }
         // If a sound transaction outlasts it all the same, its end shows that.

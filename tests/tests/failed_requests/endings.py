@@ -374,6 +374,30 @@ def only_its_own_end_lets_a_program_out_in_plain_mode_too():
     in_plain_mode("only_its_own_end_lets_a_program_out_of_a_failed_transaction_whatever_went_unheard")
 
 
+def the_outermost_release_fails_though_an_inner_one_of_its_name_went_unheard():
+    for is_failed_first in False, True:
+        with clients(LOG) as (db, other):
+            assert failure_of(db, OPEN_QUERY) == 0
+            db.set_progress_handler(int, 1000), db.set_authorizer(lambda *_: 0)
+            assert failure_of(db, "SAVEPOINT s", ADD, "SAVEPOINT s") == 0
+            if is_failed_first:
+                fail_a_read(db)
+                assert failure_of(db, ADD)
+            db.set_trace_callback(len)
+            failure_of(db, "RELEASE s"), failure_of(db, ADD)
+            cases.proxy.arm(Fault.OUTAGE, 0)
+            assert failure_of(db, FIRST_HALF)
+            cases.proxy.disarm()
+            failure_of(db, ADD)
+            assert failure_of(db, "RELEASE s") and added(other) == 0, is_failed_first
+            db.rollback()
+            assert cases.succeeds_soon(db, "SAVEPOINT s", ADD, "RELEASE s") and added(other) == 1
+
+
+def the_outermost_release_fails_in_plain_mode_too():
+    in_plain_mode("the_outermost_release_fails_though_an_inner_one_of_its_name_went_unheard")
+
+
 def an_outage_is_never_taken_for_a_missing_table_or_column():
     changes = "CREATE TABLE orders(a)", "ALTER TABLE log ADD COLUMN more", "DROP TABLE halves"
     uses = "SELECT * FROM orders", "INSERT INTO orders VALUES (1)", "SELECT more FROM log", "CREATE TABLE halves(a)"

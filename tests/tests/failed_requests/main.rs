@@ -163,6 +163,8 @@ cases! {
     nothing_is_saved_after_the_release_of_an_unheard_savepoint_in_a_failed_transaction,
     only_its_own_end_lets_a_program_out_of_a_failed_transaction_whatever_went_unheard,
     only_its_own_end_lets_a_program_out_in_plain_mode_too,
+    the_outermost_release_fails_though_an_inner_one_of_its_name_went_unheard,
+    the_outermost_release_fails_in_plain_mode_too,
     an_outage_is_never_taken_for_a_missing_table_or_column,
     an_outage_is_never_taken_for_a_missing_table_inside_a_function,
     an_outage_is_never_taken_for_a_missing_table_in_plain_mode_either,

@@ -220,7 +220,10 @@ impl Contents for Database {
             return Err(self.run_again());
         }
         let found = loop {
-            match self.read_file(buffer, offset).inspect_err(|_| self.look_for_unheard_reset()) {
+            match self.read_file(buffer, offset).inspect_err(|_| {
+                self.look_for_unheard_reset();
+                self.look_for_unheard_failure();
+            }) {
                 Ok(found) => break found,
                 Err(_) if was_predicate_locked && !self.connection.is_predicate_locked() => {
                     return Err(self.run_again());

@@ -116,6 +116,15 @@ impl Database {
         }
     }
 
+    /// A read has failed. If its statement goes unheard, SQLite could end the transaction for that unnoticed.
+    pub(super) fn look_for_unheard_failure(&mut self) {
+        let is_at_risk = |host: Host| !host.can_listen_again() && !host.autocommit();
+        if self.machine.is_writing() && self.host.is_some_and(is_at_risk) {
+            // As above.
+            _ = self.check_hearing();
+        }
+    }
+
     fn listen_again_or_refuse(&mut self, host: &Host) -> Result<(), Failure> {
         if host.learn_to_listen_again() {
             self.listen_again();
