@@ -7,18 +7,27 @@ fence with `--follower-was-not-promoted`, and an application to commit. Then `pr
 Control: both of the source's servers are of this release.
 """
 
+import base64
 import itertools
+import math
 import signal
 import time
 
 from rig.by_url import elsewhere, pf, serve, spawn
-from rig.etcd import etcd
+from rig.etcd import ask, etcd
 from rig.processes import kill_tree
 from rig.programs import previous, using
 from rig.regions import make, sync
 from rig.script import BIN, CONTROL, TMP, give_up, verdict
 
 SUM = "SELECT sum(a) FROM t"
+
+
+def is_sealed(store):
+    found = ask(store.url + "/v3/kv/range", dict(key="AA==", range_end="AA==", keys_only=True))
+    return any(b"region-sealed" in base64.b64decode(it["key"]) for it in found.get("kvs", ()))
+
+
 aim, end = 8, time.time() + 180
 for n in itertools.count():
     time.time() < end or give_up("the command was never paused at that step")
@@ -29,18 +38,21 @@ for n in itertools.count():
     source, follower = serve(f"source{n}", *shared), serve(f"follower{n}")
     make(source, "shop")
     sync(source, follower)
-    # The command goes on in short steps, until the source has been fenced for a few of them.
+    # The command goes on in short steps, until the source has been fenced for a few of them. On a busy machine no count
+    # is sure to find the last ones, so two tries in three go on until the seal shows.
+    is_counted = n % 3 == 0
     log, seen = open(TMP + "/log"), ""
     log.read()
-    promote, steps = spawn(follower.url, "promote"), aim
-    while steps and promote.poll() is None:
+    promote, steps = spawn(follower.url, "promote"), aim if is_counted else math.inf
+    while steps and promote.poll() is None and not is_sealed(store):
         promote.send_signal(signal.SIGCONT)
         time.sleep(0.0002)
         promote.send_signal(signal.SIGSTOP)
         time.sleep(0.02)
         seen += log.read()
         steps -= "change=Fence" in seen
-    aim = max(1, aim - 2) if "change=Promote" in seen else aim + 1
+    if is_counted:
+        aim = max(1, aim - 2) if "change=Promote" in seen else aim + 1
     if "change=Promote" not in seen:
         lifted = pf(source.url, "promote", "--follower-was-not-promoted")
         if "has been promoted, or may be" in lifted.stderr:
