@@ -61,3 +61,6 @@ At first it was a child of `follow`. The scripts kill a process with its childre
 The end of a token had the same fault. The source took it for the end of `follow`, which might never hear of it behind a partition. Now `follow` first stops attesting, and then says farewell itself. That needs no token, since it
 carries a secret that came with one. A server of 0.1.0 still goes by the close, so nothing is attested while the source has one.
 `regions/old_server_keeps_cut_off_source_going` now accepts that refusal, gives the word, and demands as before that the source has stopped.
+
+An independent trial ended `follow` in 17 ways, and wrote to the source 13 s later. They had SIGTERM, SIGKILL and quick restarts; TLS, a token file and a revoked token; three servers, with one dead or of 0.1.0; and a `follow`, source or
+follower of 0.1.0. The source went on in all but the two that killed both processes, and there a new `follow` or the operator's word started it.

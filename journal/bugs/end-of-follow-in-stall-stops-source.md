@@ -10,4 +10,6 @@
 A unit test of the two orders then passed, and so did the scripts of two writers. But in its one run, on a heavily loaded machine, the script still found all four sources stopped.
 Either there is a second cause, or the load stretched the pause to the 10 s after which a source is right to stop. The change was taken out, since a mistake here gives two writers, and this bug only a safe stop.
 
+Now that [only a farewell](../two-histories.md#a-closed-connection-proves-nothing) ends `follow`, the order no longer matters. The script still shows, since the last sign is too old for a farewell to count.
+
 **Test.** `regions/follow_ends_in_stall_and_stops_source`, which is expected to fail.
