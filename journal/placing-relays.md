@@ -58,3 +58,20 @@ Three rounds with two relays for each database, on four servers and a machine th
 and 120 s with two cells and a promotion. Packs were in folders. The first two had 51 faults in all, and 34,000 commits and 100,000 readers went through relays. No promise about data was broken.
 The first round found one false I/O error, after a blob's write was refused as busy, which has nothing to do with relays. The longest stall for a relay's own fault was 1.4 s, and for an owner that was cut off from
 its relays alone 2.3 s: they give up on it after a second, and their clients wait another.
+
+A build whose relays begin readers without asking the owner was caught in a round of 30 s, by two checkers.
+
+## Stalls
+
+These are not from an idle machine. `scripts/bench-relays` ran three relays at 600 transactions a second, from 30 processes and with the network free, while other work kept the load near 120 on 32 cores.
+A run with no fault had a longest read of 565 ms in the second pass, so single figures say little.
+
+| longest read and write, in ms | first pass | second pass |
+| --- | --- | --- |
+| a relay is killed | 330, 336 | 94, 165 |
+| a relay is paused for 3 s | 430, 514 | 58, 184 |
+| the owner is killed | 1,286, 1,466 | 942, 1,024 |
+| the owner is paused for 3 s | 1,401, 1,450 | 1,499, 1,556 |
+
+The targets are 100 ms for a read when a relay fails, and 1.5 s for a write when the owner does, at 5,900 a second. Neither is shown yet. Of an owner's failover, opening the database took 190 ms.
+The rest is probably its lease, which a late server lengthens, but that was not measured.
