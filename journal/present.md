@@ -35,7 +35,16 @@ The images' row is that design at its best. The ration was not raised: `gc` clos
 rate would write 13 MB a second, which merges copy again and the history keeps, and each read would still wait for the pack store and decompress a block. The file costs a local disk as large as the database,
 and a write of each page that changes, which is 2 TB a day if that database never leaves its peak. Fresh images stay as they were, for the past and for a server that has no file yet.
 
+At 11 GB, with a cache of 1 GiB and after 830,000 commits:
+
+| | reads for each transaction | server, µs | of that at 107 MB | kept up |
+| --- | --- | --- | --- | --- |
+| before | 5.7 of packs | 1,585 | 3.5 | no: 580 a second |
+| the present, 86% filled by an export, after a restart | 2.0 of the file, 0.08 of packs | 1,036 | 2.3 | yes |
+
+The second row includes a rewrite of layers that ran beside it at 12 MB a second, and an earlier one had closed the aged layers. The run was not repeated without that.
+
 ## What is left
 
-- Filling is slow on a machine that has no time to spare, which is when it is needed. With a load of over 100 and an owner that had fallen behind, 11 GB filled at under 4 MB a second. A standby that serves no reads has no file, so an owner that takes over starts from the packs.
+- Filling is slow on a machine that has no time to spare, which is when it is needed. With a load of over 100 and an owner that had fallen behind, 11 GB filled at under 4 MB a second. Only reads give a database a file, so a standby that has served none takes over without one.
 - A disk that must really seek was not measured. On this one every read went to a thread of its own, since `tmpfs` refuses reads that must not wait.

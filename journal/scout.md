@@ -58,6 +58,7 @@ a window function over a `GLOB`, and a filter by `date`. Seven took 18 to 49 rou
 
 - I took a statement with `sqlite3_data_count` above 0 for one that is not being stepped. That holds in 3.40, where all of the first measurements were made. Newer versions keep the count while they look for the next row,
   so each streaming query lost its scout after one row, and took 300 to 2,200 round trips. The test of 27 shapes found it.
+- A run was told from the next by SQLite's count of runs. That also rises at each call of a trigger, so an update with one lost its scout after the first row, unless all of its pages had come by then. It took 391 round trips.
 - A leaf that a scan passed over counted as one row towards a `LIMIT`. A join with `LIMIT 20000` then fetched 900 leaves too many. It now counts as the rows of the last leaf.
 - A program with one tree and no second loop was taken for a scan. A list of `VALUES` is a coroutine with no loop, and took 965 round trips. It was the one failure among eight shapes that were written afterwards.
 

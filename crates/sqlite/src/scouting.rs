@@ -22,7 +22,9 @@ pub fn stepped(host: &Host) -> Option<Statement<'_>> {
 /// A number for one run of one statement.
 pub fn identify(api: Api, statement: Statement<'_>) -> u64 {
     let mut hasher = foldhash::fast::FixedState::default().build_hasher();
-    (statement.id(), statement.runs(), statement.sql()).hash(&mut hasher);
+    // SQLite counts each call of a trigger as a run. But a write does all of its work in one step, and its steps are counted after that.
+    let run = if statement.writes() { statement.steps() } else { statement.runs() };
+    (statement.id(), run, statement.sql()).hash(&mut hasher);
     for index in 1..=parameter_count(api, statement).min(TELLING_VALUES) {
         match statement.parameter(index) {
             Value::Integer(number) => number.hash(&mut hasher),

@@ -60,6 +60,7 @@ const STATEMENTS: &[&str] = &[
     "WITH RECURSIVE up(id, depth) AS (SELECT id, 0 FROM people WHERE id < 150 UNION ALL
         SELECT boss, depth + 1 FROM up JOIN people USING (id) WHERE depth < 3) SELECT sum(id) FROM up",
     "UPDATE orders SET day = day + 500, cents = 0 WHERE day < 10",
+    "UPDATE orders SET cents = 0 WHERE day < 10",
     "UPDATE people SET pad = pad || pad WHERE id IN (SELECT person FROM o)",
     "UPDATE people SET boss = cents FROM o WHERE people.id = person",
     "DELETE FROM orders WHERE day < 10",
