@@ -66,3 +66,41 @@ So no one cause is large. etcd passes a write through some twenty goroutines, an
 | time slices of 100 µs for etcd; and for the server too | 9,272; 11,126 | The first run was disturbed. A write took 4.9 ms in the second. |
 | `nice -10` for etcd; and -5 for the server's threads | 11,375; 11,659 | About 4%, which is within a run's spread. It needs a privilege, and would starve the server on a machine of one core. |
 | etcd with `GOMAXPROCS` of 2 or 1, for 4 | 10,106; 10,384 | A write took 5.7 ms, on a busier host. |
+| another write after 2 ms, once batches were prepared early | 12,603 for 12,542 | 380 writes a second for 239, and no gain. |
+| `nice` as above, again | 13,296 for 12,542 | So it does gain 4 to 6%. A write took 4.3 ms for 4.9. It is the next thing to build, for large machines only. |
+
+## Where it stands
+
+These are of e512f36a, with switches for the trial that changed nothing while off. The profile is that of `scripts/build-optimized`. There was one run of 5 s for each, unless three are shown.
+aebd363 was not built with a profile, so compare it with the plain build. What the common addresses gain was not measured here.
+
+| | aebd363 | plain build | with the profile | PostgreSQL |
+| --- | --- | --- | --- | --- |
+| `hot`, a second | 8,897 | 11,274, and 10,900 with no batch prepared early | 12,412; 12,604; 13,267 | 12,308; 12,537; 12,207 |
+| its serial µs | | 58 | 46 | |
+| its client's µs | 922 | 899 | 742 | 300 |
+| its `apply` stage, ms | 2.0 | 0.8, and 1.4 with no batch prepared early | 0.7 | |
+| `hot` with `AUTOINCREMENT` | 6,772 | 8,467 | 10,213 | |
+| `light` | | 18,052, before batches were prepared early | 19,932; 20,012 | |
+| `saas-queues` with loose ids | | | 10,875; 11,419; 11,396 | 8,806; 9,399; 8,912 |
+| a lone writer of `hot`, just after those 200 | 120 | **106** | | |
+| `fleet`: server side µs; p99 of reads and writes, ms | 485; 5, 35 | **521; 206, 247** | | |
+| `blobs`, `bank`, `queue` and `counter` with 64 clients | 1,648; 1,604; 305; 293 | 1,939; 1,542; **266**; 297 | | |
+| their aborts | 2.5%; 0.2%; 0; 0 | 2.7%; 0.1%; 0; 0 | | |
+
+PostgreSQL's clients ran from the same program as Pagefold's, though the profile has none of their code. In the first series, from a plain build, it made about the same.
+
+**Three figures are worse, and the causes have not been found.** The build has many other changes than these. The lone writer's client took 789 µs for 483, which suggests that it was still treated as one of many.
+`fleet` was one run of 8 s after 4 s of warming up, with its packs in a folder. Repeat both first.
+
+## The roofline
+
+| limit, for `hot` with the profile | now | it allows, a second | the floor |
+| --- | --- | --- | --- |
+| serial time | 46 µs | 21,700 | 35 µs, as under `light` |
+| processor time in all | 1,340 µs | 15,700 on 21 cores | the client's 742 µs against 140 |
+| a transaction's time | 15.7 ms | **12,700** | 6.9 ms: 3.1 round trips, and one and a half lone writes. That allows 29,000. |
+
+So `hot` is bound by its latency, at 2.3 times the floor. Of the 15.7 ms, 8.1 are the log, 1.6 are waits for locks whose holders wait for the log, 4.4 are round trips, and 0.7 the client.
+Next come priority for etcd, no trip for `BEGIN IMMEDIATE` ([deferred-begin.md](deferred-begin.md)), and a log with fewer hand-overs than etcd's. No Raft library has been measured beside it.
+The client's own code was not changed. Nor was it found why `hot` was 6% slower just before these changes than at aebd363.
