@@ -52,6 +52,12 @@ for begin in "BEGIN EXCLUSIVE", "BEGIN TRANSACTION locked", "BEGIN TRANSACTION y
     expect(f"{begin} goes on", failed(attempt(holder, "INSERT INTO t VALUES ('late')")) and failed(attempt(holder, "COMMIT")))
     holder.rollback()
 
+holder.executescript("BEGIN EXCLUSIVE; INSERT INTO t VALUES ('released')")
+must(url, "locks", "a/shop", "--end")
+attempt(holder, "PRAGMA pagefold_release_lock")
+expect("giving the lock up undoes its end", failed(attempt(holder, "COMMIT")))
+holder.rollback()
+
 must(url, "set", "a/shop", "idle-lock", "1s")
 expect("info lacks the setting", json.loads(must(url, "info", "a/shop", "--json"))["idle_lock"] == "1s")
 holder.executescript("BEGIN EXCLUSIVE; INSERT INTO t VALUES ('idle')")
