@@ -23,7 +23,8 @@ use tokio::sync::oneshot;
 const SLICE: Duration = Duration::from_millis(1);
 /// While no core is free, all of a process's background work together gets one slice in this time.
 const REST: Duration = Duration::from_millis(8);
-/// However many jobs wait, none waits for longer, since a request may need the block that it is loading.
+/// However many jobs wait, and however much one owes, it waits for no longer in a row, since a request may need the block
+/// that it is loading.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 /// A step that runs over its slice waits for that many turns, up to this much.
 const MOST_OWED: Duration = Duration::from_millis(30);
@@ -59,7 +60,7 @@ pub async fn in_spare_time<T>(urgency: Urgency, work: impl Future<Output = T>) -
         return work.await;
     }
     let mut work = pin!(JOB.scope(Job { urgency: urgency.clone(), since: Cell::new(None) }, work));
-    let (mut used, mut turn) = (Duration::ZERO, None::<oneshot::Receiver<()>>);
+    let (mut used, mut turn, mut paused) = (Duration::ZERO, None::<oneshot::Receiver<()>>, None);
     poll_fn(|context| {
         while turn.is_some() || used >= SLICE {
             match &mut turn {
@@ -67,9 +68,13 @@ pub async fn in_spare_time<T>(urgency: Urgency, work: impl Future<Output = T>) -
                     _ = ready!(Pin::new(granted).poll(context));
                     turn = None;
                 }
-                None => (used, turn) = (used - SLICE, ask_for_turn(urgency())),
+                None => {
+                    let since = *paused.get_or_insert_with(Instant::now);
+                    (used, turn) = (used - SLICE, ask_for_turn(urgency(), since));
+                }
             }
         }
+        paused = None;
         let began = processor_time();
         let outcome: Poll<T> = work.as_mut().poll(context);
         used = MOST_OWED.min(used + (processor_time() - began));
@@ -94,9 +99,9 @@ pub(crate) fn as_part_of_job<T, F: FnOnce() -> T>(work: F) -> impl FnOnce() -> T
 pub(crate) fn give_way() {
     _ = JOB.try_with(|job| {
         let Some((_, paid)) = job.since.get().filter(|(due, _)| Instant::now() >= *due) else { return };
-        let mut used = MOST_OWED.min(processor_time() - paid);
+        let (mut used, since) = (MOST_OWED.min(processor_time() - paid), Instant::now());
         while used >= SLICE {
-            _ = ask_for_turn((job.urgency)()).map(oneshot::Receiver::blocking_recv);
+            _ = ask_for_turn((job.urgency)(), since).map(oneshot::Receiver::blocking_recv);
             used -= SLICE;
         }
         job.since.set(Some((Instant::now() + (SLICE - used), processor_time() - used)));
@@ -114,16 +119,17 @@ struct Waiter {
     turn: oneshot::Sender<()>,
 }
 
-/// `None` if the job may go on at once.
-fn ask_for_turn(urgency: f64) -> Option<oneshot::Receiver<()>> {
+/// `None` if the job, which has been waiting `since` then, may go on at once.
+fn ask_for_turn(urgency: f64, since: Instant) -> Option<oneshot::Receiver<()>> {
     static LINE: LazyLock<mpsc::Sender<Waiter>> = LazyLock::new(|| {
         let (line, waiters) = mpsc::channel();
         start_thread("spare-time", || give_turns(waiters));
         line
     });
-    let rest = Some(REST.mul_f64(1.0 - urgency.clamp(0.0, 1.0))).filter(|rest| !rest.is_zero())?;
+    let rest = Some(REST.mul_f64(1.0 - urgency.clamp(0.0, 1.0)))
+        .filter(|rest| !rest.is_zero() && since.elapsed() < LONGEST_WAIT)?;
     let (turn, granted) = oneshot::channel();
-    LINE.send(Waiter { since: Instant::now(), rest, turn }).ok().map(|()| granted)
+    LINE.send(Waiter { since, rest, turn }).ok().map(|()| granted)
 }
 
 /// This thread wakes the jobs, and not the sensor, since waking a task takes the runtime's locks.
@@ -220,6 +226,11 @@ mod tests {
         };
         in_spare_time(urgency, job).await;
         assert_eq!(turns.load(SeqCst), 0);
-        assert!(ask_for_turn(1.0).is_none());
+        assert!(ask_for_turn(1.0, Instant::now()).is_none());
+    }
+
+    #[test]
+    fn a_job_that_has_waited_for_the_longest_time_waits_for_no_more_turns() {
+        assert!(ask_for_turn(0.0, Instant::now() - LONGEST_WAIT).is_none());
     }
 }
