@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagefold_format::{PageNo, Version};
+use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_history::{Archive, DiskCache, Error, Follower};
 use pagefold_store::{CommitStore, Op, PackStore, Write};
 use tempfile::TempDir;
@@ -81,6 +81,37 @@ async fn a_new_owner_has_the_digests_that_it_computed_as_a_follower() {
     assert_eq!([has_proof(proved).await, has_proof(later).await], [true, false]);
     db.history.fold().await.unwrap();
     db.check_window().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_and_an_owner_give_the_same_digests_across_a_leap_of_versions() {
+    let world = World::new();
+    let (mut db, server) = (checkpoints::create(&world).await, world.server());
+    let empty = db.history.lend().await.unwrap();
+    db.id = DatabaseId(2);
+    server.adopt_as_mirror(db.id, empty).await.unwrap();
+    db.move_to(world.server()).await;
+    db.load(10).await;
+    db.history.fold().await.unwrap();
+    let before = [db.edit([1]).await.version, db.edit([2]).await.version];
+    db.history.promote(None).await.unwrap();
+
+    let mut follower = Follower::new(&server, db.id);
+    warm(&mut follower).await;
+    follower.prove().await.unwrap();
+    let followed = follower.versions().unwrap();
+    let leapt = followed.head().version;
+    assert!(leapt.0 > before[1].0 + 1);
+    db.move_to(world.server()).await;
+    db.history.prove(leapt).await.unwrap();
+    let mut previous = None;
+    for version in [before[0], before[1], leapt] {
+        let summary = followed.summary(version).await.unwrap();
+        assert_eq!(summary.proof, db.history.versions().summary(version).await.unwrap().proof);
+        assert!(previous.is_none_or(|it| it == summary.proof.unwrap().previous), "at {version}");
+        previous = Some(summary.digest().unwrap());
+    }
+    db.check(before[1]).await;
 }
 
 #[tokio::test(start_paused = true)]
