@@ -44,3 +44,11 @@ The last row may be the sensor, or smaller batches for want of a backlog. The st
 [slow-parts.md](slow-parts.md#all-faults-again) has a run of all faults, in which the aim of 0.25 s was missed.
 
 A quota of processor time is not seen: the sensor finds idle cores that the server may not use.
+
+## A second look
+
+A job paid for a long step with up to thirty turns in a row, and each could take 50 ms where many jobs waited. Meanwhile it kept any block that it had begun to load, and requests share such loads.
+It now waits for 50 ms in all, so steps of over 6 ms get more than a ninth of a busy core. This was found by reading, and its gain was not measured.
+
+At 1,500 a second on a host with no idle core, the oldest commit without a checkpoint was at most 44 to 47 s old, against 41 to 45 s before. The owner was killed three times under eight writers, and each time
+the promoted standby's history led to the digest that the old owner had shown. Digests across a promotion's leap now have a test.

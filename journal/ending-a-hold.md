@@ -19,3 +19,12 @@ So it costs no message, and a frozen holder lapses as before. The price is that 
 *Idle* means no statement begun and no page read. A long statement that runs wholly in SQLite's own cache looks idle.
 
 `hot` blamed `RETURNING` for the first query of a locked transaction, because every snapshot that was given up for the lock counted as a predicate lock that had been refused.
+
+## A second look
+
+Three writers ran six kinds of transaction while `--end` was sent 117 times, once on one server and once through two relays with five moves. The table held exactly what had been confirmed, and each error was `SQLITE_BUSY`.
+No lone `RETURNING` statement was ended, even one that spilled beside an attached file, had pointer maps, or had queries run inside it. A holder of 0.1.0 was left alone, and committed.
+
+One way round an end was found: `PRAGMA pagefold_release_lock` forgot it, and the transaction then committed after validation. The packages send that pragma. An ended hold now stays ended.
+
+A spill beside an attached file is taken for the start of a commit, so such a holder can't be ended until its next statement.

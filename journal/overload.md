@@ -108,4 +108,23 @@ and so can a lock: an error before the busy timeout is over would be wrong there
 
 **A tenant's large commits** take turns across its databases while another tenant writes. Beside eight databases that each commit 500 KB without a pause, a neighbour's median commit went from 5.4 ms to 48 ms before, and to 10.5 ms now.
 It costs that tenant much: one commit of over 64 KB at a time on each server, with twice its length as a rest. A flood of small commits is still not shared out.
-The script that showed it compared two times, and so left the suite with its bug.
+
+**That cured only large commits.** In three pairs the neighbour's median rose 6 to 9 times before, and 1.1 to 1.6 times now. With commits of 50 KB it rose 1.5 to 4.3 times under either.
+With 24 such databases it rises 4 to 7 times, so the script is among the known bugs again, in that form.
+
+### Against the code from before
+
+Each pair ran side by side on a host with a load of 110 to 250, so only the ratios mean anything. The old code is cf0b0b7d. Both ran `bench peak` on one embedded server.
+
+| | before | after |
+| --- | --- | --- |
+| 24 processes at 1,500 a second for 55 s: the server's processor time | 36.3 and 39.5 s | 36.4 and 39.3 s |
+| the longest wait there | 0.24 and 0.37 s | 0.35 and 0.32 s |
+| a third such pair, in which the host starved both: served a second, and the longest wait | 1,288, 10 s | 1,142, 15 s |
+| 100 processes of 6 threads offer 4,000 a second for 15 s, and both servers share one core: served | 1,174, 944, 946, 1,382 | 926, 780, 764, 1,243 |
+| round trips for each transaction there | 2.1 to 2.3 | 2.7 to 3.1 |
+| the same load from the old extension: served, and round trips | 2,164, 2.1 | 2,035, 2.1 |
+| 100 processes at 500 a second, with no overload: round trips | 2.2 | 3.1 |
+
+So steady load costs what it did, and the short overloads were 10 to 21% worse. The last row shows that the added round trips are not admission's. Each new process spends about a hundred more, since
+[its first 32 runs of a lookup](../crates/client/src/write_predictor.rs) begin as a writer's do. That fades in a process that lives on. None of this explains the crowd, whose clients only read, and which was not run again.
