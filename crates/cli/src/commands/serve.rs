@@ -212,22 +212,25 @@ impl Args {
         self.metrics.as_ref().map(|wish| machine_metrics::beside(self.listen, wish)).transpose()
     }
 
+    fn wants_disk_cache(&self) -> bool {
+        let is_remote = self.packs.as_ref().is_some_and(|packs| packs.starts_with("s3:"));
+        self.disk_cache.map_or(is_remote, |size| size.as_u64() > 0)
+    }
+
     /// A server does without a cache that it can't have.
     fn open_disk_cache(&self) -> Option<Arc<DiskCache>> {
-        let is_remote = self.packs.as_ref().is_some_and(|packs| packs.starts_with("s3:"));
-        let size = self.disk_cache.map(|size| size.as_u64());
-        if !size.map_or(is_remote, |size| size > 0) {
+        if !self.wants_disk_cache() {
             // No purge would reach what an earlier run has cached. With no room, it is emptied as it opens.
             let folder = Some(self.data.join("cache")).filter(|folder| folder.is_dir())?;
             return DiskCache::open(folder, 0).ok();
         }
-        let opened = DiskCache::open(self.data.join("cache"), size);
+        let opened = DiskCache::open(self.data.join("cache"), self.disk_cache.map(|size| size.as_u64()));
         opened.inspect_err(|error| tracing::warn!(%error, "cannot cache packs on the local disk")).ok()
     }
 
     /// Beside packs in a folder these still save reads and decompression, but are not worth a cache that a purge must find.
     fn presents(&self, disk: Option<&Arc<DiskCache>>) -> Option<Arc<Presents>> {
-        match (disk.filter(|disk| disk.capacity() > 0), self.disk_cache) {
+        match (disk.filter(|_| self.wants_disk_cache()), self.disk_cache) {
             (Some(disk), _) => Some(Presents::within(disk.clone())),
             (None, None) => Some(Presents::unnamed(self.data.clone())),
             (None, Some(_)) => None,
