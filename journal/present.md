@@ -44,6 +44,14 @@ At 11 GB, with a cache of 1 GiB and after 830,000 commits:
 
 The second row includes a rewrite of layers that ran beside it at 12 MB a second, and an earlier one had closed the aged layers. The run was not repeated without that.
 
+## Attempts to break it
+
+A script ran random steps against a local SQLite, on 25 to 30 MB with 2 MB of memory: small and staged updates, `VACUUM` with a new page size, `kill -9`, files put back from an earlier run, flipped bytes
+and cut files, `restore`, `fork`, `gc` and purges. After each it read the head and one past version from a new process. It found no wrong page. It had no relay or second server. Reading found two ways in which rows outlived their erasure:
+
+- A server that started on a nearly full disk took its cache for one that is off. It then never looked at the last run's files, so they stayed for good, and a purge succeeded beside them. The option now decides, and not the room (`full_disk_hides_present_from_purge`).
+- `drop --forever` only closed the file, which stayed for five minutes of the server's running. The server that carries out the drop now deletes its own (`drop_leaves_present`). A relay's still stays that long.
+
 ## What is left
 
 - Filling is slow on a machine that has no time to spare, which is when it is needed. With a load of over 100 and an owner that had fallen behind, 11 GB filled at under 4 MB a second. Only reads give a database a file, so a standby that has served none takes over without one.

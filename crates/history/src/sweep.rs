@@ -117,6 +117,7 @@ impl Archive {
             }
         };
 
+        self.forget_present_soon(id);
         if let Some(label) = label {
             self.store_tombstone(id, label, &emptied).await?;
         }

@@ -36,7 +36,7 @@ def run(*statements):
 
 
 def has_secret():
-    return any(b"SECRET" in file.read_bytes() for file in cache.glob("present/*.pages"))
+    return subprocess.run(["grep", "-rqs", "SECRET", cache / "present"]).returncode == 0
 
 
 def read_all():
@@ -48,11 +48,12 @@ server = serve()
 run("CREATE TABLE t(v)", SERIES % 3000 + "INSERT INTO t SELECT printf('SECRET%.*c', 2000, 'x') FROM q")
 succeeded(pf("gc", "shop"))
 need(wait_for(read_all, 200), "the database got no file of its current pages")
+shutil.copytree(cache / "present", TMP + "/present", ignore=shutil.ignore_patterns("*.new"))
 stop(server)
-need(has_secret(), "that file did not outlast its server")
+# However its keeper has ended, the file is there as after a crash.
+shutil.copytree(TMP + "/present", cache / "present", dirs_exist_ok=True)
 CONTROL or (cache / "other").write_bytes(bytes(shutil.disk_usage(cache).free - (1 << 20)))
 serve()
 run("DROP TABLE t", "VACUUM")
-succeeded(pf("retention", "shop", "1s"))
 succeeded(pf("gc", "shop", "--purge"))
 verdict(has_secret(), "deleted rows in the file of current pages after a purge")

@@ -35,6 +35,13 @@ impl Archive {
         self.forget_copies(homes).await
     }
 
+    /// Deletes a database's file of current pages in the background, as with the copies of its packs.
+    pub(crate) fn forget_present_soon(&self, id: DatabaseId) {
+        if let Some(presents) = self.options.presents.clone() {
+            tokio::spawn(offload(move || presents.forget(id)));
+        }
+    }
+
     async fn forget_copies(&self, homes: Option<&[DatabaseId]>) -> Result<(), Error> {
         let Some(disk) = &self.options.disk else { return Ok(()) };
         let mut folders = BTreeMap::<String, BTreeSet<String>>::new();

@@ -201,6 +201,12 @@ impl Presents {
         })
     }
 
+    /// Deletes one database's.
+    pub(crate) fn forget(&self, id: DatabaseId) -> io::Result<()> {
+        let _changing = self.changing.lock();
+        self.delete(id)
+    }
+
     /// Deletes those that nobody has come back for.
     pub(crate) fn tidy(&self) -> io::Result<()> {
         self.delete_if(|it| matches!(it, Shelved::Closed { since, .. } if since.elapsed() > KEPT_CLOSED))
