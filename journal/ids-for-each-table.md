@@ -19,7 +19,20 @@ A table that is renamed keeps its root. One that is made anew, or vacuumed, keep
 names, which tells a `VACUUM` that has shuffled the roots from a rename. After a crash in that second it does not know them, so a table may be listed needlessly, which costs only speed.
 If a listed table has gone while a new one has come, it may have been copied, so all ids are exact until the operator looks.
 
-One case is not followed: a single transaction that drops a table, gives a listed table that name, and makes a new one under the listed name. Then only the new one is listed.
+## Tried independently
+
+Names and roots alone were not enough. Each of these left a listed table with loose ids, in silence:
+
+| steps | why | now |
+| --- | --- | --- |
+| Rename it, make a new one under its name, copy, and drop the old one, in separate transactions. | The list forgot the name at the rename. | A former name stays listed, though it is not shown. |
+| Drop it and make another table, which takes its root. Later make it again. | That passed for a rename. | The same. |
+| In one step drop X, rename it to X, and make a new one under its name. | That passed for a `VACUUM`. | The table at its root counts, unless that has kept its own, different columns, or stands later in the schema. |
+| Rename it and `VACUUM` between two looks. | Another table had its root. | One with its columns counts too. |
+| Fork or restore to before a rename and a `VACUUM`. | The same. | Unless a table is known to have its columns, all ids are exact. |
+
+The price is that a crash just after a rename, or a fork from before one, makes all ids exact until they are set again. An owner that has not seen the earlier schema still
+misses a table that was renamed and vacuumed while a new one took its name. Storing a hash of the columns in the list would cure both.
 
 ## Enforcing it
 

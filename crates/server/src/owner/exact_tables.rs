@@ -31,15 +31,35 @@ enum Place {
     Absent,
     /// It has gone, and may be any other table by now. So all have exact ids.
     Missing,
+    /// Its table has been renamed. A migration may be about to make it anew and copy the rows back.
+    Former,
 }
 
-/// The name and the root of each table in one version.
+/// The tables of one version, in the schema's order. Neither a rename nor a `VACUUM` moves one further back.
 #[derive(Clone, Default)]
-struct Tables(Vec<(String, PageNo)>);
+struct Tables(Vec<Table>);
+
+#[derive(Clone, PartialEq)]
+struct Table {
+    name: String,
+    root: PageNo,
+    /// Its definition, less its name.
+    columns: String,
+}
 
 impl Tables {
-    fn named(&self, name: &str) -> Option<&(String, PageNo)> {
-        self.0.iter().find(|(own, _)| own.eq_ignore_ascii_case(name))
+    fn named(&self, name: &str) -> Option<&Table> {
+        self.0.iter().find(|it| it.name.eq_ignore_ascii_case(name))
+    }
+
+    /// Those of a later schema that may be `old`, which is one of these, under any name.
+    fn successors<'a>(&self, old: &Table, now: &'a Tables) -> Vec<&'a Table> {
+        let may_be = |table: &&Table| match self.named(&table.name) {
+            Some(own) if own == *table || own.columns == table.columns && own.columns != old.columns => false,
+            _ => table.root == old.root || table.columns == old.columns,
+        };
+        let ahead = self.0.iter().take_while(|it| *it != old).count();
+        now.0.iter().take(ahead + 1).filter(may_be).collect()
     }
 }
 
@@ -60,7 +80,7 @@ impl List {
         let mut list = Self(Vec::new());
         for name in names {
             match tables.named(name) {
-                Some((name, root)) => list.put(name, Place::Root(*root)),
+                Some(table) => list.put(&table.name, Place::Root(table.root)),
                 None if tables.0.is_empty() => list.put(name, Place::Absent),
                 None => return Err(format!("there is no table {name}, so the ids stay as they were")),
             }
@@ -76,22 +96,28 @@ impl List {
 
     /// The list for a later schema. `before` is the one that it was right for, if that is known.
     ///
-    /// A table that is made anew, or vacuumed, keeps its name. One that is renamed keeps its root. In doubt, both count.
+    /// A table that is made anew, or vacuumed, keeps its name. One that is renamed keeps its root, or at least its columns.
+    /// In doubt, all of them count.
     fn follow(&self, before: Option<&Tables>, now: &Tables) -> Self {
-        let is_new = |name: &str| before.is_none_or(|it| it.named(name).is_none());
+        let is_new = |table: &Table| before.is_none_or(|it| it.named(&table.name).is_none());
         let mut list = Self(Vec::new());
         for (name, place) in &self.0 {
-            let namesake = now.named(name);
-            let renamed = now.0.iter().find(|(_, root)| *place == Place::Root(*root));
-            let renamed = renamed.filter(|(new, _)| namesake.is_none() || is_new(new));
-            namesake.into_iter().chain(renamed).for_each(|(name, root)| list.put(name, Place::Root(*root)));
+            let (namesake, old) = (now.named(name), before.and_then(|it| it.named(name)));
+            let renamed = match before.zip(old) {
+                Some((before, old)) => before.successors(old, now),
+                None => now.0.iter().filter(|it| *place == Place::Root(it.root)).collect(),
+            };
+            for table in namesake.iter().chain(&renamed) {
+                list.put(&table.name, Place::Root(table.root));
+            }
+            let is_found = old.is_some_and(|old| renamed.iter().any(|it| it.columns == old.columns));
+            let may_be_another = || now.0.iter().any(|it| is_new(it) && !renamed.contains(&it));
             match place {
-                _ if namesake.or(renamed).is_some() => {}
-                Place::Root(_) if now.0.iter().any(|(other, _)| is_new(other)) => {
-                    list.put(name, Place::Missing)
-                }
-                Place::Root(_) | Place::Absent => list.put(name, Place::Absent),
-                Place::Missing => list.put(name, Place::Missing),
+                _ if namesake.is_some() => {}
+                Place::Root(_) if !is_found && may_be_another() => list.put(name, Place::Missing),
+                Place::Root(_) if renamed.is_empty() => list.put(name, Place::Absent),
+                Place::Root(_) => list.put(name, Place::Former),
+                other => list.put(name, *other),
             }
         }
         list
@@ -112,8 +138,9 @@ impl List {
 
     fn report(&self) -> ExactTables {
         let missing = self.0.iter().filter(|(_, place)| *place == Place::Missing);
+        let current = self.0.iter().filter(|(_, place)| *place != Place::Former);
         ExactTables {
-            names: self.0.iter().map(|(name, _)| name.clone()).collect(),
+            names: current.map(|(name, _)| name.clone()).collect(),
             missing: missing.map(|(name, _)| name.clone()).collect(),
         }
     }
@@ -249,34 +276,64 @@ fn tables_in(pages: &HashMap<PageNo, Page>) -> Result<Tables, tree::Error> {
     let text = |stored: &[u8]| String::from_utf8_lossy(&Encoding::of(&first).decode(stored)).into_owned();
     let rows = schema_table::rows(header.page_size, read)?;
     let tables = rows.iter().filter(|row| text(row.kind()) == "table");
-    Ok(Tables(tables.filter_map(|row| Some((text(row.name()), row.root()?))).collect()))
+    let table = |row: &schema_table::SchemaRow| {
+        let columns = text(row.sql()).split_once('(')?.1.to_owned();
+        Some(Table { name: text(row.name()), root: row.root()?, columns })
+    };
+    Ok(Tables(tables.filter_map(table).collect()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// One that is called `items` has its own columns, and all others have the same.
     fn tables(all: &[(&str, u32)]) -> Tables {
-        Tables(all.iter().map(|(name, root)| (name.to_string(), PageNo(*root))).collect())
+        let table = |(name, root): &(&str, u32)| Table {
+            name: name.to_string(),
+            root: PageNo(*root),
+            columns: if *name == "items" { "price)" } else { "n)" }.into(),
+        };
+        Tables(all.iter().map(table).collect())
     }
 
     /// The roots with exact ids after a change, by an owner that has seen the schema before it, and by one that has not.
     fn exact_after(change: &[(&str, u32)]) -> [Vec<u32>; 2] {
-        let (before, now) = (tables(&[("orders", 2), ("items", 3)]), tables(change));
+        exact_between(&[("orders", 2), ("items", 3)], change)
+    }
+
+    fn exact_between(before: &[(&str, u32)], now: &[(&str, u32)]) -> [Vec<u32>; 2] {
+        let (before, now) = (tables(before), tables(now));
         let list = List::of(&["Orders".into()], &before).unwrap();
         [Some(&before), None].map(|before| {
             let followed = List::from_stored(&list.follow(before, &now).to_stored()).unwrap();
             assert_eq!(followed.follow(Some(&now), &now), followed);
-            now.0.iter().filter(|(_, root)| followed.covers(*root)).map(|(_, root)| root.0).collect()
+            now.0.iter().filter(|it| followed.covers(it.root)).map(|it| it.root.0).collect()
         })
     }
 
     #[test]
     fn a_table_keeps_exact_ids_when_it_is_renamed_made_anew_or_vacuumed() {
-        assert_eq!(exact_after(&[("sales", 2), ("items", 3)]), [[2], [2]]);
+        assert_eq!(exact_after(&[("sales", 2), ("items", 3)]), [vec![2], vec![2, 3]]);
         assert_eq!(exact_after(&[("items", 3), ("orders", 4)]), [[4], [4]]);
         assert_eq!(exact_after(&[("old", 2), ("items", 3), ("orders", 4)]), [[2, 4], [2, 4]]);
         assert_eq!(exact_after(&[("items", 2), ("orders", 3)]), [vec![3], vec![2, 3]]);
+    }
+
+    #[test]
+    fn a_rename_is_followed_onto_a_dropped_tables_name_and_through_a_vacuum() {
+        let rotated = exact_between(&[("old", 3), ("orders", 2)], &[("old", 2), ("orders", 3)]);
+        assert_eq!(rotated, [[2, 3], [2, 3]]);
+        let vacuumed = exact_between(&[("orders", 3), ("items", 4)], &[("sales", 2), ("items", 3)]);
+        assert_eq!(vacuumed, [vec![2], vec![2, 3]]);
+    }
+
+    #[test]
+    fn a_name_that_has_been_renamed_away_is_still_listed() {
+        let steps = [&[("orders", 2)][..], &[("old", 2)], &[("old", 2), ("orders", 3)]].map(tables);
+        let renamed = List::of(&["orders".into()], &steps[0]).unwrap().follow(Some(&steps[0]), &steps[1]);
+        assert_eq!(renamed.report().names, ["old"]);
+        assert!(renamed.follow(Some(&steps[1]), &steps[2]).covers(PageNo(3)));
     }
 
     #[test]
