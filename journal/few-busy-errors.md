@@ -59,6 +59,9 @@ Two first tries gained nothing. One excused handlers whose shortest call was lon
 PDO's transactions took the lock, because a lost `COMMIT` stops a Laravel worker on PHP 8.2 for good. Under FPM, CGI, Apache or LiteSpeed, PHP rolls back as the request ends, so there they run side by side again.
 A conflict costs that request, even with Laravel's own retries, and saves nothing. Workers keep the lock.
 
+An independent sweep sent 200 requests to `php -S`, most on one persistent connection. They lost at a write or at `COMMIT`, and then wrote on, committed again, rolled back or died.
+What was saved was just what had been confirmed, and no later request failed for it. FPM itself was not tried.
+
 ## Not done
 
 One generated mix (seed 10), which changes rows and then a full-text index, still loses 16% of its attempts. Seed 12, whose insert is only ever undone, loses 4.5%.

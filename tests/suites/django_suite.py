@@ -14,6 +14,12 @@ VERSION = "5.2.20"
 # Every application of Django's tests that defines models counts as a database suite, and so do these.
 WITHOUT_MODELS = ["db_utils", "migrations", "schema"]
 
+# These race the clock or start servers, so a busy machine can fail them. The word `steady` stands for all the others.
+UNSTEADY = set(
+    """admin_changelist admin_filters admin_inlines admin_views admin_widgets auth_tests cache file_storage forms_tests
+    generic_views servers sessions_tests sitemaps_tests test_utils timezones view_tests""".split()
+)
+
 
 def install():
     folder = WORK / "django"
@@ -55,13 +61,14 @@ def run(*applications):
     with_models = {
         path.parent.name for pattern in ("*/models.py", "*/models/") for path in tests.glob(pattern)
     }
-    applications = applications or sorted(
-        (with_models | set(WITHOUT_MODELS)) - {"gis_tests", "postgres_tests"}
-    )
+    every = (with_models | set(WITHOUT_MODELS)) - {"gis_tests", "postgres_tests"}
+    applications = sorted(every - UNSTEADY if applications == ("steady",) else applications or every)
 
     def compare(application):
         ran, skipped, failed = run_application(python, tests, application, "pagefold.django.sqlite3")
         on_a_file = failed and run_application(python, tests, application, "django.db.backends.sqlite3")[2]
+        # A broken installation finishes nowhere, which is no excuse.
+        on_a_file = on_a_file - {f"{application}.unfinished"}
         return ran, skipped, sorted(failed & on_a_file), sorted(failed - on_a_file)
 
     with ThreadPoolExecutor(JOBS) as pool:
