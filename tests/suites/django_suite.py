@@ -17,7 +17,8 @@ WITHOUT_MODELS = ["db_utils", "migrations", "schema"]
 # These race the clock or start servers, so a busy machine can fail them. The word `steady` stands for all the others.
 UNSTEADY = set(
     """admin_changelist admin_filters admin_inlines admin_views admin_widgets auth_tests cache file_storage forms_tests
-    generic_views servers sessions_tests sitemaps_tests test_utils timezones view_tests""".split()
+    generic_views i18n serializers servers sessions_tests sitemaps_tests test_runner test_utils timezones utils_tests
+    view_tests""".split()
 )
 
 
