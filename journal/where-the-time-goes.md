@@ -89,3 +89,22 @@ In order of what they should gain, and all untried:
 3. One status call in a second or two would do for a server's two vigils.
 4. Spread reads over the followers, which are half idle, or make cells of 10 to 15 servers where voters are small.
 5. Take names, admins' actions and starts off the first group, or give that group no databases in a large fleet. 150 loaders that opened and set their databases at once were too much for it, even with the firewall's rule.
+
+## The cell again, with relays
+
+This is a76cde2e with `PAGEFOLD_RELAYS=auto`, on other machines of the same size. It has the cures above, and the first forms of relays, of the commit's shorter way and of background work that yields. So no row shows one change's gain.
+
+| offered | served | reads: typical; slowest 1%, ms | writes | the log's write, ms | where the time went |
+| --- | --- | --- | --- | --- | --- |
+| 7,300 with skew | 7,290 | 4.6; 29 | 123; 467 | 78 | etcd's leader is still full. |
+| 7,300 with no skew | 7,296 | 6.4; 3,080 | **451; 4,522** | 248 | The same, and twice as bad as before. Why is not known. |
+| 5,900 on one database, 90 s | 5,890 | 9.3; 619 | 53; 1,049 | 12 | Four poor seconds, most of them at moves. |
+| the same in a third cell, 100 s, with 15 relays | 5,898 | 12; 58 | 69; 301 | | One move cost a second. Other seconds had a slowest 1% of about 45 and 180 ms. |
+| 12,000 on one database, four runs | 5,200 to 7,800 | | | 17 | Writers waited 53 ms to be admitted at the owner, and 46 for their turns. Its machine was 39% idle. |
+
+**Relays let a small owner carry the busiest database, which it could not before.** The limits at these round trips are 45 to 65 ms for reads and 180 to 260 for writes, and the writes miss theirs.
+The planner also moved that database ten times in eight minutes, each time to a machine that only looked larger. One relay was paused and another killed in the run with 15, and no second shows it. The kill that was meant for the owner came after a move, and missed it.
+
+**One check found 31 bookings fewer than had been acknowledged,** after the first run at 12,000. The rig had let each machine begin its check as soon as its own run ended. The machine that checked that database began a second
+before the last of the others had finished, and about 60 commits were acknowledged in that time. That would explain it, but the cluster was gone before it could be checked again, so it is not proved.
+A new cell then took three such runs and the one with faults, with ten moves. Each was checked after all had ended, and every count was exact. So were three checks that began at once.

@@ -1,5 +1,7 @@
 """For scripts about a source with its follower or its backup."""
 
+import contextlib
+import glob
 import json
 import os
 import shutil
@@ -8,7 +10,7 @@ import time
 
 from .by_url import elsewhere, follow, names, say, serve, write
 from .clocks import now
-from .processes import kill_tree
+from .processes import kill_tree, thread_states
 from .programs import free_address
 from .script import TMP, give_up, wait_for
 
@@ -53,7 +55,23 @@ def sync(source, follower, *more):
     following = follow(source.url, follower.url, "--json", *more)
     caught_up(following) or give_up("follow did not catch up: " + following.said()[-800:])
     time.sleep(1.5)
+    survivors = _survivors_of(following)
     kill_tree(following)
+    # Until then the source has not heard that it has ended, and a fault that came now would stop the source.
+    wait_for(lambda: all(set(thread_states(pid)) <= set("ZX") for pid in survivors), 20)
+
+
+def _survivors_of(following):
+    """The process that will say farewell for a `follow`, whose input is a pipe that this has open."""
+    pipes, found = set(), []
+    for path in glob.glob(f"/proc/{following.pid}/fd/*"):
+        with contextlib.suppress(OSError):
+            pipes.add(os.readlink(path))
+    for folder in glob.glob("/proc/[0-9]*"):
+        with contextlib.suppress(OSError), open(folder + "/cmdline") as words:
+            if "--survivor" in words.read() and os.readlink(folder + "/fd/0") in pipes:
+                found.append(int(os.path.basename(folder)))
+    return found
 
 
 def restored():
