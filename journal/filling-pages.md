@@ -35,3 +35,8 @@ Five writers of `hot` added to a database of 17.6 MB until it had 80,000 booking
 | **now** | 22.5 | 1.02 | 87% |
 
 At 1.1 GB a transaction of `peak` grew the file by 11 to 18 bytes, where it had by 105, though that file had been aged by the old editor and so had room to spare. What sharing costs in time and in history was not measured by itself.
+
+## Attempts to break it
+
+Two overlapping writers made random changes to six databases with pages of 512 to 4,096 bytes, `DESC` and `NOCASE` keys, `WITHOUT ROWID`, rows around the overflow limit, open cursors and indexes built
+between their commits. Every table equalled a serial replay on a local SQLite, and `integrity_check` passed.

@@ -47,7 +47,7 @@ The second row includes a rewrite of layers that ran beside it at 12 MB a second
 ## Attempts to break it
 
 A script ran random steps against a local SQLite, on 25 to 30 MB with 2 MB of memory: small and staged updates, `VACUUM` with a new page size, `kill -9`, files put back from an earlier run, flipped bytes
-and cut files, `restore`, `fork`, `gc` and purges. After each it read the head and one past version from a new process. It found no wrong page. It had no relay or second server. Reading found two ways in which rows outlived their erasure:
+and cut files, `restore`, `fork`, `gc` and purges. After each it read the head and one past version from a new process. It found no wrong page, on one server or on three with two relays and moves, nor did a client of release 0.1.0 that stayed open. Reading found two ways in which rows outlived their erasure:
 
 - A server that started on a nearly full disk took its cache for one that is off. It then never looked at the last run's files, so they stayed for good, and a purge succeeded beside them. The option now decides, and not the room (`full_disk_hides_present_from_purge`).
 - `drop --forever` only closed the file, which stayed for five minutes of the server's running. The server that carries out the drop now deletes its own (`drop_leaves_present`). A relay's still stays that long.

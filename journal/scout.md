@@ -62,6 +62,11 @@ a window function over a `GLOB`, and a filter by `date`. Seven took 18 to 49 rou
 - A leaf that a scan passed over counted as one row towards a `LIMIT`. A join with `LIMIT 20000` then fetched 900 leaves too many. It now counts as the rows of the last leaf.
 - A program with one tree and no second loop was taken for a scan. A list of `VALUES` is a coroutine with no loop, and took 965 round trips. It was the one failure among eight shapes that were written afterwards.
 
+## Attempts to break it
+
+About 6,000 random statements ran each in a cold process, on pages of 512 bytes with extreme values, in UTF-8 and UTF-16: joins, windows, compounds, recursion, `json_each`, upserts, triggers and cascades.
+Rows, errors and the calls of an application's function were those of a local SQLite 3.40, and none crashed or hung. Damaged pages, other writers and other versions of SQLite were not tried.
+
 ## What is left
 
 Keys from the application's functions, from variadic built-ins, from other virtual tables, from `temp` and from the transaction's own rows are unknown. A process that can't read SQLite's memory
