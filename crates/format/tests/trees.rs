@@ -281,3 +281,35 @@ fn damaged_pages_and_invented_changes_give_errors_and_no_panic() {
     }
     assert!(outcomes.len() >= 4, "{outcomes:?}");
 }
+
+/// A precheck reads each page as it is at that moment. What comes of it is then thrown away.
+#[test]
+fn pages_that_change_between_reads_give_no_panic() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut db = Connection::open_in_memory().unwrap();
+    db.execute_batch(&format!("PRAGMA page_size = 512; {SCHEMA}")).unwrap();
+    let (mut files, mut outcomes) = (vec![File::of(&mut db)], HashSet::new());
+    for round in 0..120 {
+        db.execute_batch(&statements(&mut random, 512, round < 70)).unwrap();
+        files.push(File::of(&mut db));
+        let changes = changes_between(&files[round], &files[round + 1]);
+        for _ in 0..40 {
+            let (recent, odds) = (&files[round.saturating_sub(3)..], random.u8(2..20));
+            let mut at = &files[round];
+            let mut page = |number| {
+                if random.u8(..odds) == 0 {
+                    at = &recent[random.usize(..recent.len())];
+                }
+                at.page(number)
+            };
+            for change in &changes {
+                let mut pages = WorkBudget::TRANSACTION.on(&mut page);
+                _ = change.tree.digest(&change.key(), &Projection::Rows, &mut 100, &mut pages);
+                let mut draft = Draft::new(pages, files[0].page_size(), std::iter::empty());
+                outcomes
+                    .insert(std::mem::discriminant(&draft.apply(change).err().unwrap_or(Error::TooLarge)));
+            }
+        }
+    }
+    assert!(outcomes.len() >= 3, "{outcomes:?}");
+}
