@@ -15,7 +15,7 @@ Each row adds to those above it. There was one run of each, and two of aebd363. 
 | | `hot`, a second | serial µs | `batch`, `write` and `apply`, ms | `light`, a second | serial µs |
 | --- | --- | --- | --- | --- | --- |
 | aebd363 | 8,173; 8,508 | | 2.5, 5.5, 2.2 | | |
-| the log through a Unix socket, hashing in the precheck, and one head for each batch | 9,158 | 91 | 2.4, 5.1, 1.9 | 9,511 | 90 |
+| hashing in the precheck, and one head for each batch | 9,158 | 91 | 2.4, 5.1, 1.9 | 9,511 | 90 |
 | no visit without a lock or an id | | | | 13,542 | 64 |
 | prechecks on the newest pages | 10,674 | 68 | 2.4, 5.0, 2.1 | | |
 | acknowledgements from the reactors | 11,117 | 66 | 2.2, 4.9, 1.6 | 15,124 | 57 |
@@ -39,20 +39,23 @@ It spins, which costs 30 µs for a commit of `hot`. It gains `hot` about 3%, and
 Most of an append's 28 µs for each commit are in the page cache, where readers go by the version that wrote a page anyway. So only the cache is changed early, and the memtable never has a commit that is not durable.
 The log writer does it itself, since it has nothing else to do meanwhile.
 
-**The Unix socket.** The planner already moved a database that commits often to the machine of etcd's leader, if that stays 60% idle. So small machines stay apart, and nothing moves the leadership.
-On a real machine the socket saves next to nothing over loopback. Its gain is that `scripts/far` no longer adds a round trip between two processes of one machine, as it never did between PostgreSQL and its log.
-A cluster on one machine has every leader beside every owner, so its figures are those of a database that the planner has placed so.
+**Beside etcd's leader.** The planner already moved a database that commits often to the machine of etcd's leader, if that stays 60% idle. So small machines stay apart, and nothing moves the leadership.
+
+**The Unix socket that never was.** ee53ce1a had the log go to a member on the same machine through a Unix socket. On a real machine that saves next to nothing over loopback. It was meant to keep `scripts/far` from adding a round trip
+between two processes of one machine, as that never did between PostgreSQL and its log. But etcd 3.4.23 merges listeners that have one address, so `unix://127.0.0.1:2379` beside `http://127.0.0.1:2379` made no socket.
+The server fell back on TCP without a word. `ss` showed that in a running cluster, and etcd alone does the same. **So every figure here has a round trip of 1 ms between the owner and etcd's leader.** The code has been taken out.
+With the name `localhost:2379` etcd does make the socket, and what that gains was not measured. Whoever tries it must keep the fault check on TCP, since its partitions and resets reach no Unix socket, and must clear away a killed supervisor's folder.
 
 ## Why a write takes 5 ms
 
-A lone write of this size takes 2.5 ms beside the leader. Under load:
+A lone write of this size takes 2.5 ms. Under load:
 
 | | ms | how that was found |
 | --- | --- | --- |
 | the round trip to a follower | 1.0 | |
 | the follower's fsync, and waiting behind another | 1.1 | etcd's own histogram says 0.85. With its files in memory a write took 3.9 ms for 5.0. |
 | etcd's threads waiting for a core | 0.4 to 0.8 | At `nice -10` they waited half as long, and a write took 4.6 ms. They wait though six cores are idle. |
-| etcd's own code | about 2.2 | What is left. The three members use 5.8 ms of processor time for a write of 50 commits, where a lone write takes 2.3. |
+| etcd's own code, and the round trip of 1.0 to the leader | about 2.2 | What is left. The three members use 5.8 ms of processor time for a write of 50 commits, where a lone write takes 2.3. |
 
 So no one cause is large. etcd passes a write through some twenty goroutines, and under load each begins on a core whose caches a client has just emptied.
 
@@ -104,3 +107,14 @@ PostgreSQL's clients ran from the same program as Pagefold's, though the profile
 So `hot` is bound by its latency, at 2.3 times the floor. Of the 15.7 ms, 8.1 are the log, 1.6 are waits for locks whose holders wait for the log, 4.4 are round trips, and 0.7 the client.
 Next come priority for etcd, no trip for `BEGIN IMMEDIATE` ([deferred-begin.md](deferred-begin.md)), and a log with fewer hand-overs than etcd's. No Raft library has been measured beside it.
 The client's own code was not changed. Nor was it found why `hot` was 6% slower just before these changes than at aebd363.
+
+## Attempts to break it
+
+None of these found a loss, a wrong answer or a hang. All ran on debug builds.
+
+- Ten writers split and freed pages for 70 s, beside large commits, `VACUUM` and two readers. Every few seconds etcd was stopped with writes under way, and often killed, so that some writes failed for good.
+  Every row that was acknowledged or shown was there in the end, and `verify` passed. One run had 2,970 commits. The other had 2,009, with the sequencer's thread and a cache of 1 MB.
+- A precheck may now see one page with two contents, which the editor had never met. 360,000 passes over pages that changed between reads gave no panic. A short form is in `format/tests/trees.rs`.
+- Two rounds of the fault check had 13 partitions and resets, under `--force-rows`.
+
+The sequencer's thread was not made to panic, nor lent and given back by real load.

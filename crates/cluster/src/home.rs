@@ -3,14 +3,11 @@
 //! The supervisor runs even if none of that can be written. Its nodes then stay down, but it says so, and gives word
 //! of their disks, without which the rest of their groups could not start.
 
-use std::fs::{File, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tempfile::TempDir;
 
 use crate::retirement::CurrentPlan;
 use crate::{cell, ceph, files, secret};
@@ -19,8 +16,6 @@ pub struct Home {
     plan: Arc<CurrentPlan>,
     machine: usize,
     state: Mutex<State>,
-    /// It is not in the data folder, whose path may be too long for a socket, and which people copy.
-    sockets: Option<TempDir>,
 }
 
 #[derive(Default)]
@@ -36,9 +31,7 @@ impl Home {
         let here = &plan.machines[machine];
         let lock = File::open(here.data.join("lock")).ok().map(|_| files::lock(&here.data)).transpose()?;
         cell::check_unmoved(here)?;
-        let private = Permissions::from_mode(0o700);
-        let sockets = tempfile::Builder::new().prefix("pagefold-").permissions(private).tempdir().ok();
-        let home = Self { plan, machine, state: Mutex::new(State { lock, written: None }), sockets };
+        let home = Self { plan, machine, state: Mutex::new(State { lock, written: None }) };
         if let Err(why) = home.prepare() {
             tracing::warn!("no node can start here yet: {why:#}");
         }
@@ -61,11 +54,6 @@ impl Home {
             state.written = retirements;
         }
         Ok(())
-    }
-
-    /// Where this machine's etcd members have Unix sockets for its servers' logs. Without it those go through TCP.
-    pub fn sockets(&self) -> Option<&Path> {
-        self.sockets.as_ref().map(TempDir::path).filter(|folder| folder.is_dir())
     }
 
     /// Lets another supervisor have the folder.

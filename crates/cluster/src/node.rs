@@ -143,7 +143,7 @@ pub struct Node {
     pub me: NodePlan,
     pub links: Arc<Links>,
     pub state: watch::Sender<State>,
-    pub home: Arc<Home>,
+    home: Arc<Home>,
     service: Box<dyn Service>,
 }
 

@@ -156,7 +156,6 @@ impl Service for Server {
         command.envs(HEAP_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
         *self.leases.lock() = LeasePrefix::from(Uuid::new_v4().as_u64_pair().0);
         command.env("PAGEFOLD_FIRST_LEASE", self.leases.lock().first_id().to_string());
-        command.envs(node.home.sockets().map(|folder| ("PAGEFOLD_ETCD_SOCKETS", folder)));
         command.env("PAGEFOLD_PROBE_SOCKET", &self.probe_socket);
         command.envs(node.machine().rack.as_ref().map(|rack| ("PAGEFOLD_RACK", rack)));
         command.envs(credentials.into_env());

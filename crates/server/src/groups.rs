@@ -122,8 +122,6 @@ impl Group {
 
     fn etcd(number: u16, urls: &str, common: &Common) -> Result<Arc<Self>, StoreError> {
         let [watcher, clients @ ..] = Etcd::several::<4>(urls, common.is_supervised)?;
-        let [_, for_log, _] = &clients;
-        for_log.use_local_sockets();
         let room = Room::watch(watcher);
         let stores = clients.map(|etcd| Arc::new(etcd.within(room.clone())) as Arc<dyn CommitStore>);
         let urls = urls.split(',').map(|url| url.trim().to_owned()).collect();

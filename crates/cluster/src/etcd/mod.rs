@@ -431,14 +431,9 @@ fn command(node: &Node, me: &NodePlan, peer_url: &str, folder: &Path, release: R
         .args(release.free_pages_flag())
         .args(["--name", &me.name, "--data-dir"])
         .arg(folder);
-    let mut urls = plan.client_urls([me]);
-    command.args(["--advertise-client-urls", &urls]);
-    if let Some(sockets) = node.home.sockets() {
-        // etcd takes no path for a socket. It makes one by the name of this address, in the folder that it runs in.
-        urls = format!("{urls},{}", urls.replacen("http", "unix", 1));
-        command.current_dir(sockets);
+    for flag in ["--listen-client-urls", "--advertise-client-urls"] {
+        command.args([flag, &plan.client_urls([me])]);
     }
-    command.args(["--listen-client-urls", &urls]);
     command.args(["--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url]);
     if plan.has_etcd_tls() {
         let [authority, certificate, key] = node.machine().tls_files();

@@ -5,8 +5,7 @@
 
 use std::fmt::Display;
 use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -16,7 +15,6 @@ use prost::Message;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::UnixStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use url::Url;
@@ -65,8 +63,6 @@ pub struct Channel {
     /// Which of the host's addresses it tries first.
     place: usize,
     tls: Option<Tls>,
-    /// Where the member has a Unix socket, if it is on this machine.
-    socket: OnceLock<PathBuf>,
     connection: Arc<Connection>,
 }
 
@@ -108,13 +104,7 @@ impl Channel {
             }
             _ => return Err(malformed()),
         };
-        Ok(Self {
-            address: format!("{host}:{port}"),
-            place: 0,
-            tls,
-            socket: OnceLock::new(),
-            connection: Connection::new(),
-        })
+        Ok(Self { address: format!("{host}:{port}"), place: 0, tls, connection: Connection::new() })
     }
 
     /// One for each member. A lone name stands for a whole group, with a member at each of its addresses.
@@ -123,11 +113,6 @@ impl Channel {
         let places = 0..if is_lone_name { USUAL_MEMBERS } else { 1 };
         let members = urls.split(',').flat_map(|url| places.clone().map(move |place| (url.trim(), place)));
         members.map(|(url, place)| Ok(Arc::new(Self { place, ..Self::new(url, credentials)? }))).collect()
-    }
-
-    /// Has it connect to the socket in `folder` that is named for its address, whenever there is one.
-    pub fn look_for_socket_in(&self, folder: &Path) {
-        self.socket.get_or_init(|| folder.join(&self.address));
     }
 
     /// The answer to a request for `/metrics`, which etcd serves on the same port, but only over HTTP/1.
@@ -206,21 +191,14 @@ impl Channel {
     }
 
     fn open(&self, protocol: &str) -> impl Future<Output = io::Result<Box<dyn Socket>>> + Send + use<> {
-        let (address, place, path) = (self.address.clone(), self.place, self.socket.get().cloned());
+        let (address, place) = (self.address.clone(), self.place);
         let tls = self.tls.as_ref().map(|tls| (tls.connector(protocol), tls.name.clone()));
         async move {
-            let socket: Box<dyn Socket> = if let Some(path) = path
-                && let Ok(socket) = UnixStream::connect(path).await
-            {
-                Box::new(socket)
-            } else {
-                let socket = timeout(CONNECT_LIMIT, names::connect_from(&address, place)).await??;
-                socket.set_nodelay(true)?;
-                Box::new(socket)
-            };
+            let socket = timeout(CONNECT_LIMIT, names::connect_from(&address, place)).await??;
+            socket.set_nodelay(true)?;
             Ok(match tls {
-                Some((connector, name)) => Box::new(connector.connect(name, socket).await?),
-                None => socket,
+                Some((connector, name)) => Box::new(connector.connect(name, socket).await?) as _,
+                None => Box::new(socket) as _,
             })
         }
     }

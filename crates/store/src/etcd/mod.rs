@@ -97,13 +97,6 @@ impl Etcd {
         Self { room: Some(room), ..self }
     }
 
-    /// Has it reach the members on this machine through the Unix sockets that their supervisor has given them, if it has.
-    pub fn use_local_sockets(&self) {
-        if let Some(folder) = std::env::var_os("PAGEFOLD_ETCD_SOCKETS") {
-            self.leader.members().iter().for_each(|member| member.look_for_socket_in(folder.as_ref()));
-        }
-    }
-
     /// Each member by itself.
     pub fn members(&self) -> Vec<MemberClient> {
         self.leader.members().iter().map(|channel| MemberClient { channel: channel.clone() }).collect()
