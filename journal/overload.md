@@ -127,4 +127,5 @@ Each pair ran side by side on a host with a load of 110 to 250, so only the rati
 | 100 processes at 500 a second, with no overload: round trips | 2.2 | 3.1 |
 
 So steady load costs what it did, and the short overloads were 10 to 21% worse. The last row shows that the added round trips are not admission's. Each new process spends about a hundred more, since
-[its first 32 runs of a lookup](../crates/client/src/write_predictor.rs) begin as a writer's do. That fades in a process that lives on. None of this explains the crowd, whose clients only read, and which was not run again.
+[its first 32 runs of a lookup](../crates/client/src/write_predictor.rs) begin as a writer's do. With only that rule off, 3.2 became 2.1.
+It fades in a process that lives on. None of this explains the crowd, whose clients only read, and which was not run again.
