@@ -78,3 +78,26 @@ One wrong guess: that the prototype's 63% would hold. It did no folds, and had s
 - **The first fold after an import is the owner's own,** and fills its core for some seconds. See [jobs](relay-jobs.md#what-stays-with-the-owner).
 - **Large frames share the trunk,** so staging through a relay holds up its other clients. They have no connection of their own.
 - **A follower's region has no relays.** Its commits come by another way than the log writer, and are not pushed.
+
+## A lock that stayed behind
+
+An outside check with two relays found a holder that lost its lock during an election in etcd. Its relay had refused a request, so it went on at the owner. An owner moved a
+reservation only to a *newer* link, which keeps a late claim over a broken link from taking it back. But with relays a process has several links at once, and that to the owner is as a rule the
+oldest. So the claims were answered "not held", the renewals named a writer that had nothing, and the lock lapsed after 3 s. With etcd paused for 0.4 to 2 s, 4 to 7 of 10 holders lost it. The test of a
+holder whose relay fails had passed, since its rival waited only 300 ms, and a `COMMIT` takes a lost lock again.
+
+| option | verdict |
+| --- | --- |
+| Move it to any link. | A relay that was paused passes on old claims as it wakes. One could take the predicate lock of the connection's next statement, whose rows are out. |
+| Open a new link to the owner. | Links are shared by all of a process's databases, so their holders would have to move too. |
+| Number a connection's changes of course, and send that with each claim (`ReclaimOn`). | Chosen. The owner remembers the highest for 10 s. A connection that has used no relay sends what it did before. |
+
+### What else was tried, with two relays
+
+| trial | outcome |
+| --- | --- |
+| Two outside recorders under all of their faults, 100 s each | Only the lock above. |
+| Small and 8 MB commits against a model, with eight takeovers by relays (kill, pause, move, and a relay killed too), each followed by `verify`, old versions and a fork | all right |
+| A purge with a relay paused, and with one back on an old disk | It names the silent server, and its cache is clean once it runs. |
+| A purge with both relays paused in a fold's put | It refuses, as it must. But it goes on refusing for 15 minutes after they wake. |
+| Revocation under the lock and under an open snapshot, tokens of 6 s that rotate, a token's size limit, `locks --end`, a fork for another tenant, drop and undrop | as without relays |

@@ -182,7 +182,13 @@ pub enum Request {
     CommitBy(Commit, Box<Conditions>, Reading),
     /// As [`Request::CommitBy`], with the writer's own date.
     CommitDated(Commit, Box<Conditions>, Reading, Dated),
+    /// As [`Request::Reclaim`], from a connection that has used a relay. Its new link may be older than its last.
+    ReclaimOn(HeldLock, CourseNo),
 }
+
+/// Rises whenever a connection changes between relays, or between a relay and the owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CourseNo(pub u64);
 
 impl Request {
     /// The oldest request that says all of a commit.
@@ -231,7 +237,7 @@ impl Request {
             | Protect(_)
             | SetAside(_)
             | ConvertLock { .. } => false,
-            ConfirmReservation | ReclaimLock(_) | Reclaim(_) => false,
+            ConfirmReservation | ReclaimLock(_) | Reclaim(_) | ReclaimOn(..) => false,
             Renew | Heartbeat | GiveUp | End { .. } | Report(_) | ReportCosts(_) | PassLock(_) => false,
         }
     }

@@ -76,10 +76,23 @@ impl<T, C> Sequencer<T, C> {
     /// Gives a writer those that it has over an older link, or had from the last owner. It would otherwise wait for itself.
     pub(crate) fn follow_to_link(&mut self, id: WriterId, now: Instant) {
         if let Some(old) = self.scheduler.earlier_self(id) {
-            self.scheduler.transfer_protection(old, id, now);
-            self.withdraw(old, now);
-            self.release(old, now);
+            self.take_protection(old, id, now);
         }
+    }
+
+    /// The same from a newer link too, for a writer that is known to have left that. Not while it has a request waiting.
+    pub fn follow_to_any_link(&mut self, id: WriterId, now: Instant) {
+        if let Some(old) =
+            self.scheduler.namesake(id).filter(|old| *old != id && !self.waiting.contains_key(&id))
+        {
+            self.take_protection(old, id, now);
+        }
+    }
+
+    fn take_protection(&mut self, old: WriterId, new: WriterId, now: Instant) {
+        self.scheduler.transfer_protection(old, new, now);
+        self.withdraw(old, now);
+        self.release(old, now);
     }
 
     /// Takes a request for protection.

@@ -3,8 +3,11 @@
 //! The owner knows a writer by its link, so a transaction keeps its course unless that fails. To change it is like a reset of the
 //! link. The threads that keep the connection's lock and its snapshot share it.
 
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, ready};
+
+use pagefold_protocol::transaction::{CourseNo, HeldLock, Request};
 
 use super::link::Link;
 use super::relay::Relay;
@@ -23,6 +26,18 @@ struct State {
     relay: Option<Arc<Relay>>,
     /// Whether the next request may take another.
     is_open: bool,
+    /// Absent until it first takes a relay.
+    number: Option<CourseNo>,
+}
+
+impl State {
+    fn turn_to(&mut self, relay: Option<Arc<Relay>>) {
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        if self.relay.as_ref().map(Arc::as_ptr) != relay.as_ref().map(Arc::as_ptr) {
+            self.number = Some(CourseNo(COUNT.fetch_add(1, SeqCst)));
+        }
+        (self.relay, self.is_open) = (relay, false);
+    }
 }
 
 impl Course {
@@ -46,7 +61,13 @@ impl Course {
 
     /// Has the rest of the transaction go to the owner.
     pub fn turn_to_owner(&self) {
-        *lock(&self.state) = State::default();
+        lock(&self.state).turn_to(None);
+    }
+
+    /// The request that brings a reservation to its present link. The link must be looked up after this, or one that it has
+    /// left could pass for the latest.
+    pub fn reclaim(&self, claim: HeldLock) -> Request {
+        lock(&self.state).number.map_or(Request::Reclaim(claim), |number| Request::ReclaimOn(claim, number))
     }
 
     /// The way through its relay, or `None` if it leads to the owner. It waits only a moment.
@@ -71,7 +92,7 @@ impl Course {
         }
         let way = if let Poll::Ready(way) = choice { way } else { None };
         let relay = way.as_ref().and_then(|way| Some(way.via.as_ref()?.relay.clone()));
-        *state = State { relay, is_open: false };
+        state.turn_to(relay);
         Poll::Ready(Ok(way))
     }
 

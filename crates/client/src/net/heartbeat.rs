@@ -280,7 +280,7 @@ impl Heartbeat {
             }
             claim => claim,
         };
-        match remote.ask_once(&transaction::Request::Reclaim(claim), &mut deadline) {
+        match remote.ask_once(&course.reclaim(claim), &mut deadline) {
             Outcome::Answered(transaction::Answer::Reserved(is_held)) => {
                 self.with_confidence(handle, &kept_lock, |it| it.note_answer(is_held, asked));
             }

@@ -29,9 +29,12 @@ impl Scheduler {
     /// The one of them that is the same connection over an older link.
     pub fn earlier_self(&self, id: WriterId) -> Option<WriterId> {
         let is_older = |old: &WriterId| old.link < id.link || old.link == FORMER_LINK && *old != id;
-        self.large_writers()
-            .find(|old| old.handle == id.handle && id.handle >= Handle::LEAST_RANDOM)
-            .filter(is_older)
+        self.namesake(id).filter(is_older)
+    }
+
+    /// The one of them that is the same connection, over whichever link.
+    pub fn namesake(&self, id: WriterId) -> Option<WriterId> {
+        self.large_writers().find(|old| old.handle == id.handle && id.handle >= Handle::LEAST_RANDOM)
     }
 
     /// Gives `new` what `old` has, with its seniority. `old` is then to be ended.

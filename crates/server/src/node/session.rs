@@ -161,13 +161,13 @@ impl ClientSession {
 
     /// Whether a request is one of those by which a holder finds its owner and keeps its lock.
     pub fn is_claim(&mut self, request: &Request) -> bool {
-        use transaction::Request::{ConfirmReservation, PredicateLock, Reclaim, Renew};
+        use transaction::Request::{ConfirmReservation, PredicateLock, Reclaim, ReclaimOn, Renew};
         match request {
             Request::Cluster(Cluster::Route { .. } | Cluster::RouteHolder { .. })
             | Request::Compare(..)
             | Request::CompareVia(..)
             | Request::Probe(_) => true,
-            Request::Transaction(_, _, Reclaim(_) | Renew | ConfirmReservation) => true,
+            Request::Transaction(_, _, Reclaim(_) | ReclaimOn(..) | Renew | ConfirmReservation) => true,
             Request::Transaction(database, handle, PredicateLock(_)) => {
                 let caller = Caller { peer: self.id, handle: *handle };
                 self.find_compared(*database).is_some_and(|found| found.handler.has_invited(caller))

@@ -87,8 +87,8 @@ impl Owner {
                 );
             }
             Turn::Confirm => reply.send(self.confirm_reservation(caller)),
-            Turn::Reclaim(claim) => {
-                let answer = self.reclaim_lock(caller, claim, Holder::asking(&reply));
+            Turn::Reclaim(claim, course) => {
+                let answer = self.reclaim_lock(caller, claim, course, Holder::asking(&reply));
                 reply.send(answer)
             }
         }

@@ -3,7 +3,7 @@
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::PredicateLock;
-use pagefold_protocol::transaction::{AbortReason, Answer, HeldLock, LockName};
+use pagefold_protocol::transaction::{AbortReason, Answer, CourseNo, HeldLock, LockName};
 use pagefold_sequencer::Rejection;
 
 use super::Owner;
@@ -47,13 +47,14 @@ impl Owner {
         &self,
         caller: Caller,
         claim: HeldLock,
+        course: Option<CourseNo>,
         holder: Holder,
     ) -> Result<Answer, Refusal> {
         let (claim, idle) = match claim {
             HeldLock::Endable(name, idle) => (HeldLock::Exclusive(name), Some(idle)),
             claim => (claim, None),
         };
-        let (outcome, has_returned) = self.ask(Reclaim { caller, claim, holder })?;
+        let (outcome, has_returned) = self.ask(Reclaim { caller, claim, course, holder })?;
         if has_returned {
             tracing::info!(database = %self.ownership.listing.name, "a writer has reclaimed its lock");
         }

@@ -126,7 +126,7 @@ impl Kept {
             Step::Turn(Turn::PredicateLock(_) | Turn::Lock { .. } | Turn::LockFor { .. }) => {
                 Self::NewReservation(caller.handle)
             }
-            Step::Turn(Turn::ConvertLock { .. } | Turn::Confirm | Turn::Reclaim(_)) => {
+            Step::Turn(Turn::ConvertLock { .. } | Turn::Confirm | Turn::Reclaim(..)) => {
                 Self::Reservation(caller.handle)
             }
             Step::Commit(CommitStep::Save { commit, .. }) => Self::Commit(caller.handle, commit.seen),

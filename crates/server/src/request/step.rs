@@ -9,7 +9,8 @@ use pagefold_protocol::fallbacks::StatementCounts;
 use pagefold_protocol::protection::{PagesWanted, Protection};
 use pagefold_protocol::rows::{Acquire, Needs, PredicateLock};
 use pagefold_protocol::transaction::{
-    AdvisoryLock, Batch, Commit, Footprint, HeldLock, Lookup, PREFETCH_BYTES, Position, Request, WriterHints,
+    AdvisoryLock, Batch, Commit, CourseNo, Footprint, HeldLock, Lookup, PREFETCH_BYTES, Position, Request,
+    WriterHints,
 };
 use pagefold_protocol::{At, Handle};
 
@@ -52,7 +53,7 @@ pub enum Turn {
     LockFor { seen: Option<Version>, roots: PageSet },
     Protect(Box<Protection>),
     Confirm,
-    Reclaim(HeldLock),
+    Reclaim(HeldLock, Option<CourseNo>),
 }
 
 /// It prepares a commit, makes it, or asks what became of it.
@@ -82,6 +83,7 @@ const READ: Profile =
 const TURN: Profile =
     Profile { access: Access::Write, wait: Wait::ForWriters, needs_the_present: true, ..Profile::AT_ONCE };
 const ABOUT_A_TURN: Profile = Profile { access: Access::Write, needs_the_present: true, ..READ };
+const CLAIM: Profile = Profile { may_reclaim: true, reserves: true, ..ABOUT_A_TURN };
 const ABOUT_A_COMMIT: Profile =
     Profile { access: Access::Write, work: Some((Work::Commits, Size::Small)), ..READ };
 const NOTICE: Profile = Profile { access: Access::Write, ..Profile::AT_ONCE };
@@ -196,10 +198,8 @@ impl Step {
             Request::ConfirmReservation => {
                 (Self::Turn(Turn::Confirm), Profile { owed: Owed::ToAnyHolder, ..ABOUT_A_TURN })
             }
-            Request::Reclaim(claim) => (
-                Self::Turn(Turn::Reclaim(claim)),
-                Profile { may_reclaim: true, reserves: true, ..ABOUT_A_TURN },
-            ),
+            Request::Reclaim(claim) => (Self::Turn(Turn::Reclaim(claim, None)), CLAIM),
+            Request::ReclaimOn(claim, course) => (Self::Turn(Turn::Reclaim(claim, Some(course))), CLAIM),
             Request::ReclaimLock(_) => Self::of(Request::Reclaim(HeldLock::Nothing), served),
 
             Request::SetAside(wanted) => {

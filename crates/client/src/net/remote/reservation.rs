@@ -152,7 +152,7 @@ impl Remote {
     }
 
     fn has_lock(&mut self, claim: HeldLock) -> Result<bool, Error> {
-        Ok(matches!(self.ask(&transaction::Request::Reclaim(claim))?, transaction::Answer::Reserved(true)))
+        Ok(matches!(self.ask(&self.course.reclaim(claim))?, transaction::Answer::Reserved(true)))
     }
 
     /// Until the same, tells the owner that the process is alive. If that fails, it is only taken for a frozen one.

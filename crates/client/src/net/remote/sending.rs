@@ -216,7 +216,7 @@ impl Remote {
         if let Some((claim, last)) = &mut self.claim
             && !std::mem::replace(last, Arc::downgrade(&way.link)).ptr_eq(last)
         {
-            let request = transaction::Request::Reclaim(*claim);
+            let request = self.course.reclaim(*claim);
             self.tell(&request);
         }
         Poll::Ready(Ok(way))

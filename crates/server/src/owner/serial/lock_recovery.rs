@@ -1,6 +1,7 @@
 //! Keeping reservations through a new link or a failover, with no durable write for each transaction.
 //!
-//! A holder *reclaims* its reservation over each new link. An owner that has it under an older link moves it.
+//! A holder *reclaims* its reservation over each new link. An owner that has it under an earlier link moves it. `courses` says which
+//! that is.
 //!
 //! The manifest says only that reservations are in use, by holding a random *generation*. An owner that finds one there
 //! lets nobody write during a *grace period*, in which the holders find it.
@@ -20,10 +21,11 @@ use std::time::{Duration, Instant};
 use pagefold_format::Version;
 use pagefold_history::IdLock;
 use pagefold_protocol::rows::PredicateLock;
-use pagefold_protocol::transaction::{HeldLock, LockName, SURELY_HELD};
+use pagefold_protocol::transaction::{CourseNo, HeldLock, LockName, SURELY_HELD};
 use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
+use super::courses::{Courses, LinkOrder};
 use super::{Holder, Phase, Question, State, Visit, id_lock};
 use crate::caller::Caller;
 use crate::owner::turns::{InMemory, moving};
@@ -58,6 +60,7 @@ pub struct LockRecovery {
     /// A version that no holder's commit comes after. `None` until a tick has found that there are no holders.
     holders_done_by: Option<Version>,
     next_removal: Instant,
+    courses: Courses,
 }
 
 #[derive(Clone, Copy)]
@@ -122,6 +125,7 @@ impl LockRecovery {
             last_use: now,
             holders_done_by: None,
             next_removal: now,
+            courses: Courses::default(),
         }
     }
 
@@ -184,10 +188,11 @@ impl LockRecovery {
         self.is_in_grace(now) && self.is_last_name(name)
     }
 
-    /// The writer that has the reservation which a caller claims, if that is the caller itself over an older link.
+    /// The writer that has the reservation which a caller claims, if that is the caller itself over an earlier link.
     fn earlier_self<T, C>(
         &self,
         caller: Caller,
+        order: LinkOrder,
         claim: HeldLock,
         sequencer: &Sequencer<T, C>,
         is_of_its_process: impl Fn(WriterId) -> bool,
@@ -207,7 +212,9 @@ impl LockRecovery {
                 && is_of_its_process(old)
                 && (old.handle >= Handle::LEAST_RANDOM || reservations.has_lost_link(old))
         };
-        reservations.holders().find(|old| old.link < new.link && is_same(*old) && is_named(*old))
+        reservations
+            .holders()
+            .find(|old| order.follows(old.link, new.link) && is_same(*old) && is_named(*old))
     }
 
     /// Notes a reservation that was granted at `version`, with its holder if it is the exclusive lock. Returns its
@@ -327,6 +334,7 @@ impl Question for RetireGeneration {
 pub struct Reclaim {
     pub caller: Caller,
     pub claim: HeldLock,
+    pub course: Option<CourseNo>,
     pub holder: Holder,
 }
 
@@ -344,11 +352,12 @@ impl Question for Reclaim {
     type Answer = Result<(Reclaimed, bool), Refusal>;
 
     fn answer(self, visit: &mut Visit) -> Self::Answer {
-        let (Self { caller, claim, holder }, now) = (self, visit.now);
+        let (Self { caller, claim, course, holder }, now) = (self, visit.now);
         visit.state.serving()?;
         let unconfirmed =
             if let HeldLock::Predicate { unconfirmed } = claim { Some(unconfirmed) } else { None };
-        let has_returned = visit.give_back(caller, &holder, claim)?;
+        let order = visit.state.lock_recovery.courses.note(holder.process, caller, course, now);
+        let has_returned = visit.give_back(caller, order, &holder, claim)?;
         let State { sequencer, lock_recovery, holders, .. } = &mut *visit.state;
         let is_held = sequencer.has_reservation(caller.into());
         if !is_held
@@ -370,7 +379,10 @@ impl Question for Reclaim {
             sequencer.renew(caller.into(), now);
             holders.note_return(caller, holder, now);
         }
-        if claim == HeldLock::Nothing {
+        if claim == HeldLock::Nothing && order != LinkOrder::Left {
+            if order == LinkOrder::Latest {
+                sequencer.follow_to_any_link(caller.into(), now);
+            }
             sequencer.claim_protection(caller.into(), now);
         }
         if claim == HeldLock::Nothing || has_returned {
@@ -431,11 +443,17 @@ impl Question for RestorePredicateLock<'_> {
 impl Visit<'_> {
     /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
     /// whether there was either.
-    fn give_back(&mut self, caller: Caller, holder: &Holder, claim: HeldLock) -> Result<bool, Refusal> {
+    fn give_back(
+        &mut self,
+        caller: Caller,
+        order: LinkOrder,
+        holder: &Holder,
+        claim: HeldLock,
+    ) -> Result<bool, Refusal> {
         let (State { sequencer, lock_recovery, holders, lapses, .. }, past) =
             (&mut *self.state, InMemory(self.owner));
         let is_own = |old| holders.process_of(old) == holder.process;
-        if let Some(old) = lock_recovery.earlier_self(caller, claim, sequencer, is_own) {
+        if let Some(old) = lock_recovery.earlier_self(caller, order, claim, sequencer, is_own) {
             sequencer.transfer_reservation(old, caller.into(), &past, self.now);
             holders.transfer(old, caller);
             if let Some(Grace { restored, .. }) = &mut lock_recovery.grace

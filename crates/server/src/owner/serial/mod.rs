@@ -4,6 +4,7 @@
 //! task or wakes the log writer: `turns` does that afterwards. So any thread can run it, and today the one that has the input does.
 //! What others must know without waiting for it is in its [`Status`]. journal/one-way-in.md has the reasons.
 
+mod courses;
 mod decisions;
 mod entry;
 pub mod holders;
