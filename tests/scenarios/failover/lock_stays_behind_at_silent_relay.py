@@ -1,5 +1,5 @@
 """A holder whose relay falls silent goes on over its first link to the owner, and its lock lapses though it keeps asking for it.
-Promise: transactions.md ("The server is paused: is kept"). Cause: an owner moved a lock only to a newer link, and a relay's is the newer.
+Promise: transactions.md ("The server is paused: is kept"). Cause: an owner moved a lock only to a newer link, as a relay's is.
 """
 
 import json
