@@ -16,7 +16,7 @@ which is never used again, so a new database of an old name shares nothing with 
 | under the same owner | 64 | 263 | 19 |
 | after a fold and `kill -9` | 64 | 263 | 21 |
 
-A client loses its pages only if its version has been collected, or more than 262,144 pages have changed.
+A client loses its pages only if its version has been collected, or [too many pages](large-databases.md) have changed.
 
 **Scans.** The cache (`quick_cache`) keeps a newcomer only if it is asked for again. Prefetch defeats that:
 the page is put in, and then asked for. So a transaction reads its prefetched pages from a small buffer of its

@@ -23,7 +23,7 @@ Such a commit is now a round by itself, from the memtable, up to 32 MB. The 22 G
 
 ## A client that was away
 
-It was told to forget all once it had missed 16,384 pages, which the busiest database changes in 3 s. The limit is now 262,144. The longest list takes under a megabyte, where the interior pages of 11 GB take 40.
+It was told to forget all once it had missed 16,384 pages, which the busiest database changes in 3 s. The limit is now 16 for each commit that it has missed, from 16,384 up to 262,144. A flat 262,144 came first, and broke the rule that no answer grows with the size of another's commit. The longest list takes under a megabyte, where the interior pages of 11 GB take 40.
 Having the client name its pages for a check would have no limit at all, but needs a request of its own. After an update of 22,000 bookings, a process received 5.0 MB to read 1,000 cached customers again, and now 0.1 MB.
 
 ## A fork for another tenant

@@ -15,6 +15,9 @@ use crate::refusal;
 /// A client that has missed more pages than this is told to forget all. The list then takes under a megabyte, which is less than the
 /// interior pages that it saves. The busiest database changes as many in most of a minute.
 const MOST_TO_LIST: u64 = 256 * 1024;
+/// Every thread of every process asks, so the answer must not grow with the size of a commit. Beyond this it grows only with their number.
+const ALWAYS_LISTED: u64 = 16 * 1024;
+const LISTED_FOR_A_COMMIT: u64 = 16;
 
 impl Reader {
     /// Begins a transaction at the newest version. A writer comes here with its `lock_hints`, once its turn has come.
@@ -144,7 +147,9 @@ impl Reader {
 }
 
 fn listed(seen: Option<Version>, to: Version, pages: Option<PageSet>) -> Changes {
-    let pages = pages.filter(|pages| pages.len() <= MOST_TO_LIST);
+    let commits = seen.map_or(0, |seen| to.0.saturating_sub(seen.0));
+    let most = commits.saturating_mul(LISTED_FOR_A_COMMIT).clamp(ALWAYS_LISTED, MOST_TO_LIST);
+    let pages = pages.filter(|pages| pages.len() <= most);
     let from = seen.filter(|_| pages.is_some());
     Changes { from, to, pages: pages.iter().flatten().map(PageNo).collect(), patches: Vec::new() }
 }
