@@ -303,7 +303,10 @@ impl Connection {
         // But where writers lose, it is more likely to be one of them.
         let (predictor, has_rivals) =
             (&self.session.process.write_predictor, self.session.writers == Writers::Many);
-        let is_crowded = has_rivals && lock_hints.as_ref().is_some_and(|it| !it.crowded.is_empty());
+        // To wait with them would take the lock from a function on this thread, which needs it to guard these very reads.
+        let is_crowded = has_rivals
+            && lock_hints.as_ref().is_some_and(|it| !it.crowded.is_empty())
+            && !self.session.remote.is_offered_lock();
         let caution = if is_crowded { predictor.caution(purpose) } else { Caution::default() };
         let is_of_unknown_kind = !is_crowded && predictor.is_unknown(purpose);
         let is_mere_guess = is_of_unknown_kind && has_rivals;
