@@ -34,12 +34,13 @@ The first form indexed a round's commits by version, and panicked after a promot
 
 One run of each, side by side, of 50 s at 1,200 a second soon after an import. Each owner had one core of a host with a load of 120, which others shared.
 
-| | aebd363 | slices alone (2ab1de78) |
+| | before | slices alone (2ab1de78) |
 | --- | --- | --- |
 | longest wait | 10.1 s | 1.2 s in the first 5 s, and then 0.46 s |
 | reads' p99 while the merge ran | 2.2 to 7.9 s | 0.10 to 0.29 s |
 | the owner's µs for a transaction, outside the merge | 277 to 335 | 311 to 387 |
 
+*Before* was meant to be aebd363, but that build turned out to be of cf0b0b7d, which has the same background work.
 The last row may be the sensor, or smaller batches for want of a backlog. The standby's digests were not measured alone.
 [slow-parts.md](slow-parts.md#all-faults-again) has a run of all faults, in which the aim of 0.25 s was missed.
 

@@ -7,6 +7,7 @@ aebd363 had 37 bold scripts in its known issues, and fixing them case by case ha
 | what | evidence | what is left to try |
 | --- | --- | --- |
 | Knex without our package confirms a commit that a fault has failed. | a script | Nothing that we know: [five attempts](failed-stays-failed.md#knex-without-our-package-still-open). |
+| Under `ids loose --exact`, a rename, a new table of that name, a `VACUUM` and a crash, all within moments, leave a listed table loose. | reading | [Five ways like it were cured](ids-for-each-table.md). No cure for this one was tried. |
 
 Seven more were open until last. Each has a test of its cure.
 
