@@ -260,6 +260,11 @@ fn commits_that_wait_for_ids_keep_no_room_in_the_log() {
         db.run(&format!("CREATE TABLE side{number}(x)"));
         PageNo(db.value(&format!("SELECT rootpage FROM sqlite_schema WHERE name = 'side{number}'")))
     });
+    // A line for a table's ids can only grow long once some commits have taken them beside another writer.
+    let other = server.open("ours/shop", &token).unwrap();
+    other.run("BEGIN IMMEDIATE; INSERT INTO side0 VALUES (0)");
+    (0..12).for_each(|_| db.run("INSERT INTO t VALUES (0)"));
+    other.run("ROLLBACK");
     let [mut holder, mut line] = [(); 2].map(|()| Writers::connect(&server, &token));
     let take_an_id = holder.acquire(next_id(AllocationKind::InOrder), Vec::new());
     holder.ask(take_an_id.clone()).unwrap();
