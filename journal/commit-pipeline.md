@@ -94,7 +94,7 @@ aebd363 was not built with a profile, so compare it with the plain build. What t
 PostgreSQL's clients ran from the same program as Pagefold's, though the profile has none of their code. In the first series, from a plain build, it made about the same.
 
 **Three figures are worse, and the causes have not been found.** The build has many other changes than these. The lone writer's client took 789 µs for 483, which suggests that it was still treated as one of many.
-`fleet` was one run of 8 s after 4 s of warming up, with its packs in a folder. Repeat both first.
+`fleet` was one run of 8 s after 4 s of warming up, with its packs in a folder. Both were [repeated](#the-three-worse-figures-again).
 
 ## The roofline
 
@@ -118,3 +118,65 @@ None of these found a loss, a wrong answer or a hang. All ran on debug builds.
 - Two rounds of the fault check had 13 partitions and resets, under `--force-rows`.
 
 The sequencer's thread was not made to panic, nor lent and given back by real load.
+
+## The three worse figures again
+
+Two series on 32 idle cores compared cf0b0b7d, from before this work, with 450b43d9. They took turns, three times in each series, and each run had a new cluster. aebd363 was not run, and `fleet`'s answers were not checked.
+Both were built without link-time optimization, to save time. **That was a mistake:** at 19,200 a second both builds then fell behind in every run, so the p99 of 206 ms was neither repeated nor refuted. Compare these figures only with each other.
+
+The later build had switches for the trial. "All off" means no spare time for background work, no digests on standbys, no file of the present, no scout, no sequencer's thread, no batch prepared early and no step that passes the sequencer.
+Answers from the reactors, the order of admission, the changes to scheduling and a tenant's turns had no switch.
+
+| the host's delay of the cores, `vcpu_wait_s` | cf0b0b7d, in about 60 s | 450b43d9, in about 100 s |
+| --- | --- | --- |
+| first series | 2.6; 2.2; 16.7 | 4.7; 1.6; 67.2 |
+| second series | 33.4; 12.7; 17.7 | 2.7; 15.2; 9.0 |
+
+### The fleet's tail is a backlog from its start
+
+The first series offered 19,200 a second to 400 databases with `--mb 2`, and counted 8 s after 4.
+
+| | cf0b0b7d | 450b43d9 | no spare time | all off |
+| --- | --- | --- | --- | --- |
+| p99 of reads, s | 2.7; 0.4; 1.0 | 2.1; 1.1; 3.8 | 1.2; 0.9; 3.8 | 1.8; 1.3; 2.4 |
+| the servers' µs | 356; 391; 377 | 405; 389; 411 | 400; 397; 406 | 389; 387; 388 |
+| with etcd's | 448; 534; 485 | 509; 501; 515 | 512; 526; 510 | 496; 502; 491 |
+| round trips | 2.87; 2.82; 2.75 | 2.97; 2.89; 3.01 | 2.86; 2.87; 2.99 | 2.90; 2.89; 2.92 |
+| aborts | 31; 9; 17 | 63; 38; 69 | 50; 24; 61 | 46; 39; 53 |
+
+Every run was already behind in its first counted second. So the second series offered 16,000, and counted 15 s from the very start.
+
+| | cf0b0b7d | 450b43d9 |
+| --- | --- | --- |
+| seconds with a p99 of reads over 100 ms, which were always the first ones | all 15; 5; 7 | 8; 12; 8 |
+| p99s of reads in the later seconds, ms | 5 to 41 | 4 to 12 |
+| of writes | 23 to 82 | 22 to 86 |
+| the servers' µs | 414; 431; 424 | 462; 450; 453 |
+| with etcd's | 524; 589; 572 | 602; 580; 592 |
+| the clients' µs | 1,202; 916; 938 | 976; 1,033; 986 |
+| round trips | 3.02; 2.99; 2.98 | 3.16; 3.20; 3.16 |
+| `prepare`, `batch`, `write` and `apply` in the last 5 s of the runs that had caught up by then, ms | 0.08, 5.7, 4.4 to 4.5, 0.8 | 0.10, 5.6 to 5.9, 4.1 to 4.6, 0.5 to 0.6 |
+
+- **No stall came once a run had caught up,** in either build. The first guess, a starved thread that holds a lock, was wrong: only the sensor has a low priority, and it holds none. The backlog stays with all switches off.
+- The likely reading of 206 ms against 5 is that the backlog outlasted 4 s of warming up in one build and not in the other. Warm `fleet` up for 15 s, and look at `by_second`.
+- The later build was slower to catch up in four pairs of six, and the ranges overlap. It does make 2 to 7% more round trips, and had more aborts in five pairs.
+- **The servers cost about 7% more,** by the medians of both series. With all off, half of that or more goes, which is within a run's spread. No one change was found to cause it.
+
+### The lone writer is slower after a crowd
+
+Each cluster ran one writer of `hot`, then 200, then one again, each for 3 s after 1, with 1 ms on every link.
+
+| | cf0b0b7d | 450b43d9 |
+| --- | --- | --- |
+| before the 200, a second | 106; 105; 107; 96; 100; 103 | 96; 106; 93; 101; 99; 93 |
+| the 200 | 5,402 to 7,217 | 7,449 to 9,145 |
+| just after them | 104; 102; 105; 98; 104; 101 | **86; 91; 96; 89; 84; 90** |
+| its client's µs | 759 to 990 | 1,045 to 1,344 |
+| its `prepare` stage, µs | 23 to 66 | 105 to 166 |
+| once more, straight after that | 103; 102; 101 | 101; 96; 91 |
+
+So that loss is real, and about 13%. Before the crowd the ranges overlap. In one run each, it made 87 with no spare time, 87 with no scout, and 103 with all off.
+But `prepare` took over 100 µs in all three, and in the further run it still took 97 to 149.
+
+The chief suspect is 9e8c4417, since which other writers are [remembered for ten minutes](few-busy-errors.md#a-quiet-site) and not for 2 s. The lone writer would then go by rows, which costs just those two times.
+That would be the price of a quiet site without busy errors, and might be part of the fleet's cost too. It had no switch, so **this is not shown**. Compare `row_share` next. No code was changed.
