@@ -159,7 +159,7 @@ Every run was already behind in its first counted second. So the second series o
 
 - **No stall came once a run had caught up,** in either build. The first guess, a starved thread that holds a lock, was wrong: only the sensor has a low priority, and it holds none. The backlog stays with all switches off.
 - The likely reading of 206 ms against 5 is that the backlog outlasted 4 s of warming up in one build and not in the other. Warm `fleet` up for 15 s, and look at `by_second`.
-- The later build was slower to catch up in four pairs of six, and the ranges overlap. It does make 2 to 7% more round trips, and had more aborts in five pairs.
+- The later build was slower to catch up in four pairs of six, and the ranges overlap. It does make 2 to 9% more round trips, and had more aborts in five pairs.
 - **The servers cost about 7% more,** by the medians of both series. With all off, half of that or more goes, which is within a run's spread. No one change was found to cause it.
 
 ### The lone writer is slower after a crowd
