@@ -401,9 +401,13 @@ impl Host {
     pub fn set_pragma(&self, pragma: &str) -> c_int {
         let marked = self.has_mark().then(|| self.only_running()).flatten();
         let (statement, code) = self.prepare(|schema| format!("PRAGMA {schema}.{pragma}"));
-        // SAFETY: the statement is ours alone, and SQLite takes a null one.
-        unsafe { self.api.finalize(statement) };
-        marked.inspect(|it| it.mark_connection());
+        // SAFETY: the statement is ours alone, and SQLite takes a null one. It has not run, so its end leaves the mark.
+        unsafe {
+            // The running statement may have failed by now, and marking through it would drop its extended code.
+            let own = (!statement.is_null()).then(|| Statement::new(self.api, statement));
+            marked.inspect(|running| own.unwrap_or(*running).mark_connection());
+            self.api.finalize(statement);
+        }
         code
     }
 
