@@ -42,6 +42,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Runs on separate machines](fleet-runs.md)
 - [The fleet on 60 and on 500 machines](thousand-machines.md)
 - [Where the time goes on the whole fleet](where-the-time-goes.md)
+- [Relays, the commit's way and large databases: what the whole suite and the trials found](after-the-redesigns.md)
 - [The fleet on separate machines](fleet.md)
 - [Who may read a fork's past](fork-past.md)
 - [A full etcd, and one with low limits](full-etcd.md)
@@ -748,6 +749,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [`migrate` ran undoing halves, and refused harmless titles](bugs/undo-half-without-english-heading.md)
 - [`undrop` after a promotion took an earlier tenant's database](bugs/undrop-after-promotion-takes-erased.md)
 - [An `undrop` during a `backup` failed it with a false report of damage](bugs/undrop-fails-backup.md)
+- [An unknown outcome gave a plain `SQLITE_IOERR`](bugs/unknown-outcome-loses-its-code.md)
 - [After a recovery, `undrop` went by wrong dates of drops](bugs/undrop-goes-by-dates.md)
 - [After a clock step, `undrop` took an earlier drop of a name for the last (since closed)](bugs/undrop-takes-earlier-drop.md)
 - [A transaction's name was ignored just after a trace callback was set](bugs/unheard-begin-loses-name.md)
