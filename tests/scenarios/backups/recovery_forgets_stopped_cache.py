@@ -3,7 +3,7 @@
 
 Promise: docs/erasure.md, of "a server that is stopped or did not answer; the purge names it, and fails".
 
-Cause: the record of each cache (server/src/caches.rs) is only in the commit store. A record is lost in the same way if two
+Cause: the record of each cache (server/src/admin/caches.rs) is only in the commit store. A record is lost in the same way if two
 servers have one host name and one path of --data, as containers on a host's network do, since that pair is its key.
 
 Control: etcd is not lost.

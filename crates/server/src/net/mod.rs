@@ -30,17 +30,17 @@ pub use self::reactors::{ReactorThreads, Reactors};
 use self::trunks::Wire;
 pub use self::trunks::dial;
 use self::unauthenticated::{UnauthenticatedPeer, UnauthenticatedPeers};
-use crate::authorization::Security;
-use crate::budget::Charge;
-use crate::contact::CALLING;
-use crate::expiry;
-use crate::groups::WATCHING;
-use crate::identity::Run;
+use crate::access::authorization::Security;
+use crate::access::budget::Charge;
+use crate::access::overload::AdmissionQueue;
+use crate::access::tenant::{Slice, TIME_SLICE, Tenant, Tenants};
+use crate::access::throttle::measure;
+use crate::commit_store::groups::WATCHING;
 use crate::node::{ClientSession, Node};
-use crate::overload::AdmissionQueue;
-use crate::reply::Peer;
-use crate::tenant::{Slice, TIME_SLICE, Tenant, Tenants};
-use crate::throttle::measure;
+use crate::provenance::contact::CALLING;
+use crate::provenance::identity::Run;
+use crate::request::expiry;
+use crate::request::reply::Peer;
 
 /// Every client of a failed server arrives at once.
 const BACKLOG: u32 = 4096;

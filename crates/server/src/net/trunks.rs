@@ -19,12 +19,12 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 use super::outbox::Outbox;
 use super::unauthenticated::UnauthenticatedPeer;
 use super::{UNAUTHENTICATED_STAY, UNREACHABLE_FOR, as_unauthenticated};
-use crate::authorization::Security;
-use crate::budget::Budget;
-use crate::groups::Groups;
+use crate::access::authorization::Security;
+use crate::access::budget::Budget;
+use crate::access::overload::AdmissionQueue;
+use crate::commit_store::groups::Groups;
 use crate::node::Node;
-use crate::overload::AdmissionQueue;
-use crate::reply::Peer;
+use crate::request::reply::Peer;
 use crate::trunk::OwnerEnd;
 use crate::trunk::proof::{self, Nonce, Opening, Proofs};
 

@@ -2,6 +2,7 @@
 
 mod continuity;
 mod gaps;
+pub(crate) mod handler;
 mod recent_changes;
 mod session;
 #[cfg(test)]
@@ -23,33 +24,33 @@ use tracing::{Instrument, debug_span};
 
 use self::gaps::Gaps;
 pub use self::session::ClientSession;
-use crate::actions::Actions;
-use crate::catalog::Catalog;
-use crate::examiner::Examiner;
-use crate::groups::{Group, Groups};
-use crate::heartbeat::Heartbeat;
-use crate::identity::Run;
-use crate::keys::{Marker, Upgrade};
-use crate::marks::Marked;
-use crate::members::{HEARTBEAT, Members};
-use crate::names::Recent;
-use crate::newcomers::Newcomer;
+use crate::access::tenant::Tenants;
+use crate::admin::actions::Actions;
+use crate::admin::examiner::Examiner;
+use crate::admin::retirement::keep_deleting_late_copies;
+use crate::clocks::trusted_clock::Clocks;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::{Marker, Upgrade};
+use crate::naming::catalog::Catalog;
+use crate::naming::names::Recent;
 use crate::owner::{Owner, TurnSettings};
-use crate::owner_table::OwnerTable;
+use crate::ownership::owner_table::OwnerTable;
+use crate::ownership::roster::{Part, Rosters};
 use crate::ownership::{
     Acquired, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests,
     keep_reading_arrivals, keep_reading_letters, keep_relays, keep_standbys,
 };
+use crate::peers::heartbeat::Heartbeat;
+use crate::peers::members::{HEARTBEAT, Members};
+use crate::peers::upgrade::{OldestRunning, Upgrader};
+use crate::provenance::identity::Run;
+use crate::provenance::marks::Marked;
+use crate::provenance::newcomers::Newcomer;
+use crate::provenance::restarts::Restarts;
+use crate::provenance::seeding::Seeder;
 use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
 use crate::region::Region;
 use crate::relay::Relays;
-use crate::restarts::Restarts;
-use crate::retirement::keep_deleting_late_copies;
-use crate::roster::{Part, Rosters};
-use crate::seeding::Seeder;
-use crate::tenant::Tenants;
-use crate::trusted_clock::Clocks;
-use crate::upgrade::{OldestRunning, Upgrader};
 
 const BEATS_BETWEEN_GROUP_LISTS: u32 = 20;
 
@@ -301,8 +302,12 @@ impl Node {
             ("witness", self.seeder.keep_watching(self.members.home.number == 0).boxed()),
             (
                 "echoes",
-                crate::echoes::keep_complete(&self.groups, &self.catalog, self.members.home.number == 0)
-                    .boxed(),
+                crate::provenance::echoes::keep_complete(
+                    &self.groups,
+                    &self.catalog,
+                    self.members.home.number == 0,
+                )
+                .boxed(),
             ),
             ("appointments", keep_standbys(&self.handovers).boxed()),
             ("relays", keep_relays(&self.handovers, &self.rosters).boxed()),
@@ -321,7 +326,10 @@ impl Node {
             ("newcomer", Newcomer::new(&self.groups, &self.heartbeat.cache).settle_in().boxed()),
             ("disk_cache", archive.keep_disk_tidy().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),
-            ("witnesses", crate::witnesses::keep_confirming(&self.address, &self.members, archive).boxed()),
+            (
+                "witnesses",
+                crate::clocks::witnesses::keep_confirming(&self.address, &self.members, archive).boxed(),
+            ),
         ];
         // A log at the debug level says which chore each line comes from.
         join_all(chores.map(|(name, chore)| chore.instrument(debug_span!("chore", name)))).await;

@@ -19,21 +19,21 @@ use tokio::time::Instant;
 
 use super::Node;
 use super::continuity::Compared;
-use crate::authorization::{Authorization, Requester, Security, allow};
-use crate::caller::{Caller, PeerId};
-use crate::chores::{Kind, LineId};
-use crate::counts::Counting::{self, Given, Uncounted};
-use crate::handler::Handler;
-use crate::overload::{AdmissionQueue, Arrival, DatabaseQuota};
+use crate::access::authorization::{Authorization, Requester, Security, allow};
+use crate::access::caller::{Caller, PeerId};
+use crate::access::chores::{Kind, LineId};
+use crate::access::overload::{AdmissionQueue, Arrival, DatabaseQuota};
+use crate::access::sight::Bound;
+use crate::access::throttle::{give_way, measure};
+use crate::naming::counts::Counting::{self, Given, Uncounted};
+use crate::node::handler::Handler;
 use crate::owner::Owner;
-use crate::owner_table::OwnerEntry;
+use crate::ownership::owner_table::OwnerEntry;
+use crate::ownership::roster::Told;
 use crate::relay::{self, RelayState};
-use crate::reply::{Peer, Reply};
+use crate::request::reply::{Peer, Reply};
 use crate::request::{CommitStep, Notice, Owed, Profile, Read, Sought, Step, Turn, WAITING_BYTES, Wait};
-use crate::roster::Told;
 use crate::served::Served;
-use crate::sight::Bound;
-use crate::throttle::{give_way, measure};
 
 /// The most requests that one process may have waiting.
 const MAX_UNANSWERED: usize = 4096;

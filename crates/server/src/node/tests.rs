@@ -22,13 +22,13 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use super::*;
-use crate::authorization::Security;
-use crate::counts::{Counting, Mandate};
-use crate::groups::{CommitStores, Host};
-use crate::log::Log;
-use crate::overload::AdmissionQueue;
+use crate::access::authorization::Security;
+use crate::access::overload::AdmissionQueue;
+use crate::commit_store::groups::{CommitStores, Host};
+use crate::commit_store::log::Log;
+use crate::naming::counts::{Counting, Mandate};
 use crate::ownership::{OwnershipRecord, OwnershipState, Standby};
-use crate::reply::Peer;
+use crate::request::reply::Peer;
 
 /// What servers share. Its clock is the runtime's.
 struct Stores {
@@ -534,7 +534,9 @@ async fn a_holder_is_shown_the_way_while_its_tenants_other_clients_wait_in_line(
     let database = holder.create("acme/shop").await;
     for _ in 0..800 {
         let slow = std::future::pending::<Result<(), Refusal>>();
-        tokio::spawn(tenant.chores.clone().unwrap().run((crate::chores::Kind::Finding, Some(0)), slow));
+        tokio::spawn(
+            tenant.chores.clone().unwrap().run((crate::access::chores::Kind::Finding, Some(0)), slow),
+        );
     }
     sleep(Duration::from_millis(100)).await;
     other.send(Request::Cluster(Cluster::Route { database, suspects: Vec::new(), chosen: false }));
@@ -939,7 +941,7 @@ async fn a_name_that_has_vanished_is_put_back_though_its_database_is_in_another_
             erase(0, "echo").await;
             _ = timeout(
                 Duration::from_secs(120),
-                crate::echoes::keep_complete(&node.groups, &node.catalog, true),
+                crate::provenance::echoes::keep_complete(&node.groups, &node.catalog, true),
             )
             .await;
         }

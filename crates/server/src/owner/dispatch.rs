@@ -8,11 +8,11 @@ use super::Owner;
 use super::serial::{Holder, Input};
 use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
-use crate::caller::Caller;
-use crate::limits::Limits;
-use crate::reply::Reply;
+use crate::access::caller::Caller;
+use crate::access::limits::Limits;
+use crate::metrics::stages::Path;
+use crate::request::reply::Reply;
 use crate::request::{CommitStep, Notice, Step, Turn};
-use crate::stages::Path;
 
 impl Owner {
     /// Carries out a step, or starts to. It does not wait.

@@ -52,14 +52,14 @@ use self::tenure::Tenure;
 pub use self::tenure::locate;
 use self::turns::now;
 use self::uploads::Uploads;
-use crate::caller::PeerId;
-use crate::expiry::FirstExpiry;
-use crate::log::Log;
+use crate::access::caller::PeerId;
+use crate::commit_store::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
 use crate::reader::Reader;
-use crate::reply::Reply;
+use crate::request::expiry::FirstExpiry;
+use crate::request::reply::Reply;
+use crate::request::sizes::Sizes;
 use crate::served::Served;
-use crate::sizes::Sizes;
 use crate::trunk::Trunks;
 
 /// How long an owner that is leaving waits for the writers under way.

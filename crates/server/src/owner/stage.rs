@@ -15,9 +15,9 @@ use super::serial::Input;
 use super::serial::questions::NumberPages;
 use super::turns::now;
 use super::uploads::{Progress, Upload};
-use crate::budget::Charge;
-use crate::caller::Caller;
-use crate::limits::{Limits, too_large};
+use crate::access::budget::Charge;
+use crate::access::caller::Caller;
+use crate::access::limits::{Limits, too_large};
 use crate::reader::behind;
 
 /// How many large commits one database takes in at a time.

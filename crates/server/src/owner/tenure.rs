@@ -8,10 +8,10 @@ use pagefold_history::{Commit, History};
 use pagefold_protocol::{At, Refusal};
 
 use super::Owner;
-use crate::expiry::FirstExpiry;
 use crate::ownership::Lease;
 use crate::reader::Authority;
-use crate::refusal;
+use crate::request::expiry::FirstExpiry;
+use crate::request::refusal;
 
 pub struct Tenure {
     pub owner: Weak<Owner>,

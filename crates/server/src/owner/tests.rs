@@ -11,12 +11,12 @@ use pagefold_protocol::{Answer, At, Handle, ProtocolVersion, Response};
 use super::serial::{Question, Visit};
 use super::waiter::Waiter;
 use super::*;
-use crate::caller::Caller;
-use crate::limits::Limits;
+use crate::access::caller::Caller;
+use crate::access::limits::Limits;
+use crate::access::throttle::Throttle;
 use crate::node::tests::start_with_database;
-use crate::reply::Peer;
 use crate::request::Step;
-use crate::throttle::Throttle;
+use crate::request::reply::Peer;
 
 /// Does something while the lock of the serial part is held.
 struct UnderTheLock<F>(F);

@@ -13,9 +13,9 @@ use super::Handovers;
 use super::inbox::{self, Subject};
 use super::planner::Successor;
 use super::standby::{Duty, Standby};
-use crate::heartbeat::MOST_REPORTED;
-use crate::members::{LONGEST_BEAT, STALE};
-use crate::owner_table::OwnerEntry;
+use crate::ownership::owner_table::OwnerEntry;
+use crate::peers::heartbeat::MOST_REPORTED;
+use crate::peers::members::{LONGEST_BEAT, STALE};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// How many of a server's databases, the busiest, are followed closely.

@@ -15,9 +15,9 @@ use super::failures::Failures;
 use super::planner::Successor;
 use super::standby::{Beats, Duty, Standby};
 use super::{OwnershipRecord, OwnershipState, Placed, Planner, RelayCount};
-use crate::heartbeat::Heartbeat;
 use crate::owner::{Owner, Suspension};
-use crate::owner_table::{OwnerEntry, OwnerTable};
+use crate::ownership::owner_table::{OwnerEntry, OwnerTable};
+use crate::peers::heartbeat::Heartbeat;
 use crate::placement::{Reason, ServerKey, Task};
 use crate::single_flight::SingleFlight;
 

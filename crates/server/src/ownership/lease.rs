@@ -32,7 +32,7 @@ use super::durations::{Delays, LeaseDurations, Renewal};
 use super::lag::Lag;
 use super::piggyback;
 use super::silence::Silence;
-use crate::keys::{Key, Records, Swap};
+use crate::commit_store::keys::{Key, Records, Swap};
 use crate::single_flight::SingleFlight;
 
 /// A holder that has failed to renew for this long is reported as unwell. Its clients are sent to look for another

@@ -26,10 +26,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::lease::Verdict;
 use super::orphan_scan::give_way_to_successor;
 use super::{OwnershipRecord, OwnershipState};
-use crate::groups::Group;
-use crate::members::{self, Member};
+use crate::commit_store::groups::Group;
 use crate::node::Node;
-use crate::refusal;
+use crate::peers::members::{self, Member};
+use crate::request::refusal;
 
 const EVERY: Duration = Duration::from_secs(10);
 /// An owner folds within 45 s. An entry that may be older than this is overdue, which it then is by 60 s at most.

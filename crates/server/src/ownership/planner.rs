@@ -17,9 +17,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::RelayCount;
 use super::inbox::{self, Subject};
-use crate::groups::{Group, Groups};
-use crate::manage::pack_store_trouble;
-use crate::members::{HEARTBEAT, LONGEST_BEAT, Members, QUICK_BEAT};
+use crate::admin::manage::pack_store_trouble;
+use crate::commit_store::groups::{Group, Groups};
+use crate::peers::members::{HEARTBEAT, LONGEST_BEAT, Members, QUICK_BEAT};
 use crate::placement::{Demand, Plan, Server, ServerKey, Step, Task, choice, host};
 
 const PLAN_EVERY: Duration = Duration::from_secs(1);

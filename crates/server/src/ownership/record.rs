@@ -20,17 +20,17 @@ use tokio::time::{Instant, timeout};
 use super::lease::Verdict;
 use super::standby::Standby;
 use super::{Arrival, LeaseId, release_requests};
-use crate::authorization::{Requester, allow};
-use crate::chores::AwaitingTakeover;
-use crate::demand::Tracker;
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
-use crate::newcomers::Newcomer;
+use crate::access::authorization::{Requester, allow};
+use crate::access::chores::AwaitingTakeover;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
+use crate::ownership::demand::Tracker;
+use crate::provenance::newcomers::Newcomer;
 use crate::recovery::end_of_watermarks;
-use crate::refusal;
 use crate::request::Profile;
+use crate::request::refusal;
 
 /// How often to look at an ownership record again after losing a race for it.
 const RACES: usize = 3;

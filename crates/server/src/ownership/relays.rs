@@ -15,13 +15,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::inbox::{self, Subject};
 use super::planner::Successor;
 use super::{Handovers, OwnershipRecord};
-use crate::members::{HEARTBEAT, LONGEST_BEAT};
 use crate::node::Node;
-use crate::owner_table::OwnerEntry;
+use crate::ownership::owner_table::OwnerEntry;
+use crate::ownership::roster::{Kept, Part, Post, PostState, Roster, Rosters};
+use crate::peers::members::{HEARTBEAT, LONGEST_BEAT};
 use crate::placement::Server;
 use crate::placement::relaying::{self, Change, Field, Sizer};
 use crate::relay::RelayState;
-use crate::roster::{Kept, Part, Post, PostState, Roster, Rosters};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often a relay reads the roster while it has no owner to tell it of a change.

@@ -21,10 +21,10 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{OwnershipRecord, OwnershipState, Planner};
-use crate::groups::Group;
-use crate::heartbeat::Follows;
-use crate::keys::Key;
-use crate::owner_table::OwnerTable;
+use crate::commit_store::groups::Group;
+use crate::commit_store::keys::Key;
+use crate::ownership::owner_table::OwnerTable;
+use crate::peers::heartbeat::Follows;
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(200);
 /// A light standby reads the log this seldom. In between it only looks whether its owner is waiting to publish a layer.

@@ -20,14 +20,14 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::packs::later;
-use crate::contact::host_name;
-use crate::contact::{
+use crate::commit_store::groups::Group;
+use crate::node::Node;
+use crate::provenance::contact::host_name;
+use crate::provenance::contact::{
     ASKING, AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, ORIGINAL, Outcome, Question, STRANGER,
     Secret, bound, read_contacts, secret_key, signature,
 };
-use crate::groups::Group;
-use crate::node::Node;
-use crate::{members, sole_use};
+use crate::{peers::members, provenance::sole_use};
 
 const TO_ANSWER: Duration = Duration::from_secs(12);
 const TO_LEAVE: Duration = Duration::from_secs(1);

@@ -28,11 +28,11 @@ use self::lock::Lock;
 pub use self::suspensions::Suspension;
 pub use self::watch::{Watermarks, fold_for, keep_listening, superseded};
 pub use self::watch::{announce, end_of_watermarks};
-use crate::groups::{Group, Groups};
-use crate::keys::{Key, Swap};
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::{Key, Swap};
 use crate::node::Node;
 use crate::ownership::{OwnershipRecord, OwnershipState};
-use crate::{actions, refusal};
+use crate::{admin::actions, request::refusal};
 
 /// The id under which a lost one comes back.
 fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
@@ -160,7 +160,7 @@ impl Node {
     /// may have come back and been dropped.
     pub async fn keep_name(&self, lost: Listing) -> Result<(), Refusal> {
         let (first, lost) = (self.groups.first(), Listing { group: self.groups.number_of(lost.id), ..lost });
-        let name = crate::catalog::key(&first, lost.name.as_str());
+        let name = crate::naming::catalog::key(&first, lost.name.as_str());
         if name.get().await?.is_none()
             && examine(&self.groups, &self.archive, lost.id).await? == Condition::Lost
         {
@@ -442,7 +442,8 @@ impl Node {
         match (&ownership.state, checkpoint.dropped()) {
             (OwnershipState::Recovering, Some(dropped)) => {
                 // A later database of that name may be about to come back too.
-                let named = crate::catalog::key(&self.groups.first(), listing.name.as_str()).get().await?;
+                let named =
+                    crate::naming::catalog::key(&self.groups.first(), listing.name.as_str()).get().await?;
                 if let Some(named) = named.filter(|it| it.created <= listing.created) {
                     self.free_if_expected(&listing.name, named.id).await?;
                 }
@@ -502,7 +503,7 @@ impl Node {
 
     /// Records that an operator has given up a database which a recovery has left out.
     pub async fn drop_if_expected(&self, name: &Name, named: DatabaseId) -> Result<(), Refusal> {
-        let listing = crate::catalog::key(&self.groups.first(), name.as_str()).get().await?;
+        let listing = crate::naming::catalog::key(&self.groups.first(), name.as_str()).get().await?;
         let Some(Listing { created, .. }) = listing.filter(|it| it.id == named) else { return Ok(()) };
         if self.is_expected(named).await? {
             let label = DatabaseLabel { name: name.to_string(), created };

@@ -16,11 +16,11 @@ use pagefold_protocol::Refusal;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::groups::Group;
-use crate::keys::Key;
+use crate::commit_store::groups::Group;
+use crate::commit_store::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::refusal;
+use crate::request::refusal;
 
 /// With the next, it is well within the time for which a recovery waits.
 const LOOK_EVERY: Duration = Duration::from_secs(3);

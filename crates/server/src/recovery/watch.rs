@@ -13,12 +13,12 @@ use pagefold_store::{ANNOUNCEMENTS, PackStore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::packs::later;
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 use crate::owner::Owner;
-use crate::owner_table::OwnerTable;
+use crate::ownership::owner_table::OwnerTable;
 use crate::ownership::{LeaseId, OwnershipRecord};
-use crate::refusal;
+use crate::request::refusal;
 
 /// How often the watermarks are raised. With the margin, it bounds how far back an idle database is recovered.
 const WATERMARK_EVERY: Duration = Duration::from_secs(15);

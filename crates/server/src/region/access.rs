@@ -11,8 +11,8 @@ use pagefold_protocol::{At, Refusal};
 
 use super::{Guard, Region};
 use crate::owner::Owner;
-use crate::refusal;
-use crate::reply::Reply;
+use crate::request::refusal;
+use crate::request::reply::Reply;
 use crate::request::{CommitStep, Read, Step, Turn};
 
 const DOUBT: &str = "this cluster has been down or cut off, and takes no writes until it hears that its follower was not promoted; \

@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::reader::snapshot_of;
-use crate::refusal;
+use crate::request::refusal;
 
 /// One request has no more idle copies than this write to their manifests. The others do so at a later one.
 const MOST_SAVED: usize = 32;

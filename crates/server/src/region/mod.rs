@@ -33,8 +33,8 @@ use self::guard::Guard;
 pub use self::recovered::StoredTies;
 pub use self::recovered::unless_ties_are_lost;
 use self::source::Pins;
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 
 /// What a group knows of the regions. A cluster that has never had another has no record.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -15,11 +15,11 @@ use pagefold_store::{PackError, PackStore};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 use crate::node::Node;
 use crate::ownership::OwnershipRecord;
-use crate::refusal;
+use crate::request::refusal;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The ties are put back this soon after the pack store has been replaced.

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::{Region, attested, progress};
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::refusal;
+use crate::request::refusal;
 
 const TO_STORE_TIES: Duration = Duration::from_secs(1);
 

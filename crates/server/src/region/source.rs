@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Record, key};
-use crate::groups::Group;
+use crate::commit_store::groups::Group;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::reader::snapshot_of;

@@ -7,9 +7,9 @@ use pagefold_history::Versions;
 use pagefold_protocol::rows::{Needs, Rows};
 use pagefold_protocol::transaction::{Batch, Commit, Footprint, Lookup};
 
-use crate::overload::Size;
+use crate::access::overload::Size;
 use crate::reader::{MOST_FOUND, OPENING_BYTES};
-use crate::sizes::Sizes;
+use crate::request::sizes::Sizes;
 
 const BYTES_TO_LIST_A_PAGE: u64 = 16;
 /// A commit of more pages is staged, and those are never listed one by one.

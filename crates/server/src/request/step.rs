@@ -19,8 +19,8 @@ use super::cost::{
     size_of_set,
 };
 use super::{Owed, Profile, Wait};
-use crate::expiry::Expiry;
-use crate::overload::{Size, Work};
+use crate::access::overload::{Size, Work};
+use crate::request::expiry::Expiry;
 use crate::served::Served;
 
 /// One step of a transaction.
@@ -222,7 +222,7 @@ impl Step {
                 commit,
                 *conditions,
                 Expiry::at(limit),
-                crate::witnesses::received(dated),
+                crate::clocks::witnesses::received(dated),
                 prices,
             ),
             Request::StageNew(batch) => Self::stage(batch, Bases::default(), true),

@@ -8,9 +8,9 @@ use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Lookup, Sna
 use pagefold_protocol::{Refusal, trunk};
 
 use super::Served;
-use crate::caller::Caller;
+use crate::access::caller::Caller;
 use crate::reader::GrantedTurn;
-use crate::reply::Reply;
+use crate::request::reply::Reply;
 
 /// What an owner has granted a writer. It has no pages.
 pub enum Decision {

@@ -13,11 +13,11 @@ use pagefold_protocol::rows::{Acquire, GrantedLocks, Needs};
 use pagefold_protocol::transaction::WriterHints;
 
 use super::{Asker, Decider, Decision, Served};
-use crate::caller::Caller;
+use crate::access::caller::Caller;
+use crate::metrics::stages::Stage;
 use crate::reader::snapshot_of;
-use crate::reply::Reply;
 use crate::request::Turn;
-use crate::stages::Stage;
+use crate::request::reply::Reply;
 
 /// A transaction that is validated by rows has read page 1 as a page, and seldom another.
 const MOST_PAGES_READ: u64 = 8;

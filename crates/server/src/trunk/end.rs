@@ -12,14 +12,14 @@ use pagefold_protocol::trunk::{Ask, Attachment, ClientNo, Down, Precheck, Up, Vo
 use pagefold_protocol::{ProtocolVersion, Refusal, Request};
 
 use super::{RelayedClient, Trunk};
-use crate::authorization::Security;
-use crate::caller::Caller;
-use crate::expiry;
+use crate::access::authorization::Security;
+use crate::access::caller::Caller;
+use crate::access::overload::AdmissionQueue;
 use crate::node::{ClientSession, Node};
-use crate::overload::AdmissionQueue;
-use crate::owner_table::OwnerEntry;
+use crate::ownership::owner_table::OwnerEntry;
 use crate::reader::snapshot_of;
-use crate::reply::{Peer, Reply};
+use crate::request::expiry;
+use crate::request::reply::{Peer, Reply};
 use crate::served::Decider;
 
 /// The least time between two batches, from all of an owner's relays together. Each costs it a read and a write.
