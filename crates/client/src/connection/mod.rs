@@ -310,6 +310,11 @@ impl Connection {
         Ok(())
     }
 
+    /// Says that it did not begin with `BEGIN IMMEDIATE`, so that the process's other transactions may turn to writing too.
+    pub fn note_unannounced_write(&self) {
+        self.own_session().inspect(|session| session.process.write_predictor.note_unannounced_write());
+    }
+
     /// Says that the open transaction is about to write much of the database.
     pub fn expect_bulk(&mut self) {
         if let Some((_, mut context)) = self.active() {

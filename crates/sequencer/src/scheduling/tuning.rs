@@ -9,6 +9,8 @@ use super::frequency::Threshold;
 
 /// The database counts as contended for this long after two writers overlap, or two processes have committed.
 pub const OVERLAP_MEMORY: Duration = Duration::from_secs(10 * 60);
+/// Unless one process has since made so many commits in a row, and none beside another writer.
+pub const LONE_COMMITS: u32 = 128;
 /// For this long after a change of the schema among other writers, whoever may write passes the entry queue.
 pub const SCHEMA_MEMORY: Duration = Duration::from_secs(5);
 /// The database counts as contended for this long after it has got a new owner.
