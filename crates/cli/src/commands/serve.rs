@@ -76,8 +76,7 @@ pub struct Args {
     /// The id from which to number this process's leases, so that the supervisor can revoke them once it has ended
     #[arg(long, env = "PAGEFOLD_FIRST_LEASE", hide = true, requires = "supervisor")]
     first_lease: Option<u64>,
-    // `RelayCount` says what `auto` gains, and why it is not yet the default.
-    /// Give each database that is in use this many relays, whatever its load; or with `auto`, as many as its load needs
+    /// Give each database that is in use this many relays, whatever its load; or with `auto`, as many as its load needs [default: auto]
     #[arg(long, value_name = "COUNT|auto", env = "PAGEFOLD_RELAYS", value_parser = relay_count)]
     relays: Option<RelayCount>,
     // 0 turns waiting off, so that a seeded test can pause a writer and validation meets more collisions. No

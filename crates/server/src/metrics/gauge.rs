@@ -1,6 +1,6 @@
 //! Reading from Linux how much processor time this server uses, waits for, and could still have, and how full its link is.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::num::NonZero;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use procfs::process::{Process, Task};
 use procfs::{CurrentSI, KernelStats};
 use rustix::thread::sched_getaffinity;
 use rustix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::placement::Usage;
 
@@ -34,8 +35,8 @@ struct Counters {
     used: Duration,
     /// The part of that which requests could have had.
     spare: Duration,
-    /// For each core that the process may run on, how long it has been idle and how long busy.
-    cores: HashMap<usize, [Duration; 2]>,
+    /// For each core that the process may run on, how long it has been idle, how long busy, and how long kept waiting by the host.
+    cores: BTreeMap<usize, [Duration; 3]>,
     /// What each of the supervisor's children has used.
     nodes: HashMap<u32, Duration>,
     /// For each reactor, how long it has run and how long it has waited for a core.
@@ -49,7 +50,8 @@ impl Counters {
         let cores = cores.iter().enumerate().filter(|(number, _)| allowed.is_set(*number));
         let times = |it: &procfs::CpuTime| {
             let interrupts = it.irq.unwrap_or_default() + it.softirq.unwrap_or_default();
-            [it.idle + it.iowait.unwrap_or_default(), it.user + it.nice + it.system + interrupts].map(time_of)
+            let (idle, busy) = (it.idle + it.iowait.unwrap_or_default(), it.user + it.nice + it.system);
+            [idle, busy + interrupts, it.steal.unwrap_or_default()].map(time_of)
         };
         let of_reactor = |task: Task| {
             let times = task.stat().is_ok_and(|it| it.comm == REACTOR).then(|| task.schedstat())?.ok()?;
@@ -84,7 +86,7 @@ impl Counters {
         });
         let (link_speed, bytes) =
             links.max_by_key(|(speed, bytes)| (speed.is_some(), *bytes)).unwrap_or_default();
-        let [idle, busy] = [0, 1].map(|at| -> f32 {
+        let [idle, busy, stolen] = [0, 1, 2].map(|at| -> f32 {
             self.cores.iter().filter_map(|(core, now)| Some(rate(now[at], before.cores.get(core)?[at]))).sum()
         });
         let nodes: f32 =
@@ -92,17 +94,28 @@ impl Counters {
         let used = rate(self.used, before.used);
         // A merge fills whatever is idle for as long as it lasts, which is no reason to move anything.
         let spare = rate(self.spare, before.spare).min(used);
-        Usage {
+        // Unlike the set of cores, this heeds a quota.
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        // Some kernels count stolen time in a process's own.
+        let (worked, stolen) = (busy.max(used + nodes), (stolen - (used + nodes - busy).max(0.0)).max(0.0));
+        let usage = Usage {
             link_speed: link_speed.unwrap_or(f32::INFINITY),
             carried: bytes as f32 / (self.read - before.read).as_secs_f32(),
             foreign: (busy - used - nodes).max(0.0),
-            // Unlike the set of cores, this heeds a quota.
-            cores: std::thread::available_parallelism().map_or(1, NonZero::get) as f32,
+            cores: cores as f32,
+            core_set: self.core_set(cores < self.cores.len()),
             used: used - spare,
             idle: idle + spare,
             running,
             waiting,
-        }
+        };
+        usage.slowed(worked, stolen)
+    }
+
+    /// A quota is shared by the processes of one control group.
+    fn core_set(&self, has_quota: bool) -> u64 {
+        let group = has_quota.then(|| std::fs::read_to_string("/proc/self/cgroup").ok());
+        xxh3_64(format!("{:?} {group:?}", self.cores.keys()).as_bytes())
     }
 }
 

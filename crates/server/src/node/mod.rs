@@ -292,10 +292,7 @@ impl Node {
             ("heartbeat", self.keep_reporting().boxed()),
             ("news", self.heartbeat.keep_telling_news(|| self.standbys.follows()).boxed()),
             ("headroom", self.heartbeat.keep_measuring(relayed).boxed()),
-            (
-                "planner",
-                self.planner.keep_planning(archive.pack_store(), &self.handovers.relay_count).boxed(),
-            ),
+            ("planner", self.planner.keep_planning(archive.pack_store()).boxed()),
             ("arrivals", keep_reading_arrivals(groups, owners).boxed()),
             ("orphans", self.keep_patrolling().boxed()),
             ("logs", self.keep_logs_moving().boxed()),

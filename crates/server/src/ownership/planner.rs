@@ -12,10 +12,8 @@ use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
 use pagefold_store::PackStore;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::RelayCount;
 use super::inbox::{self, Subject};
 use crate::admin::manage::pack_store_trouble;
 use crate::commit_store::groups::{Group, Groups};
@@ -53,11 +51,10 @@ pub struct Planner {
 
 impl Planner {
     /// Plans for this server's pool whenever that falls to it, until it is cancelled.
-    pub async fn keep_planning(&self, packs: &dyn PackStore, relay_count: &Mutex<RelayCount>) {
+    pub async fn keep_planning(&self, packs: &dyn PackStore) {
         let (mut plan, began) = (Plan::default(), Instant::now());
         loop {
             sleep(PLAN_EVERY).await;
-            plan.spares_leaders = *relay_count.lock() == RelayCount::ByLoad;
             if self.is_in_charge()
                 && let Err(refusal) = self.plan_once(&mut plan, began.elapsed(), packs).await
             {
@@ -147,12 +144,12 @@ impl Planner {
         Some(Successor { address: standby.address.clone(), home: self.groups.numbered(standby.key.home)? })
     }
 
-    /// The servers of some pools, from samples of up to this age.
+    /// The servers of some pools, from samples of up to this age. Any that had missed a report by then is left out.
     pub async fn servers_of(&self, homes: impl IntoIterator<Item = u16>, age: Duration) -> Vec<Server> {
         let homes = BTreeSet::from_iter(homes).into_iter().filter_map(|number| self.groups.numbered(number));
         let read = async |home: Arc<Group>| {
             _ = timeout(TO_READ_OTHER_POOL, self.members.servers(&home, age)).await;
-            self.members.known_servers(&home)
+            self.members.servers_heard_within(&home, LONGEST_BEAT + age)
         };
         join_all(homes.map(read)).await.concat()
     }

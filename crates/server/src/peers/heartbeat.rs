@@ -5,7 +5,7 @@ mod relay_load;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -35,6 +35,7 @@ pub struct Heartbeat {
     /// Held while reporting, so that a heartbeat cannot put back a server that has left.
     reporting: tokio::sync::Mutex<()>,
     assessment: Mutex<(Assessor, Option<Headroom>)>,
+    core_set: Mutex<Option<u64>>,
     relay_load: Mutex<RelayLoad>,
 }
 
@@ -62,6 +63,7 @@ impl Heartbeat {
             gauge: gauge.into(),
             reporting,
             assessment,
+            core_set: Mutex::default(),
             relay_load: Mutex::default(),
         }
     }
@@ -75,9 +77,9 @@ impl Heartbeat {
         self.assessment.lock().1.map_or(Strain::Calm, |it| it.strain)
     }
 
-    /// The cores that other programs leave it, once that has been measured.
-    pub fn supply(&self) -> Option<f32> {
-        self.assessment.lock().1.map(|it| it.supply)
+    /// The cores that it may run on, once that has been measured.
+    pub fn cores(&self) -> Option<f32> {
+        self.assessment.lock().1.map(|it| it.cores)
     }
 
     /// What other programs leave it, if the last second gave no sign of strain.
@@ -107,6 +109,9 @@ impl Heartbeat {
         let rest = databases.split_off(databases.len().min(MOST_REPORTED));
         databases.extend(rest.into_iter().find(|it| it.assigned.is_some_and(|assigned| assigned != key)));
         let mut leads = self.groups.all();
+        let mut members =
+            leads.iter().flat_map(|group| &group.urls).filter_map(|url| url.rsplit("://").next());
+        let votes = members.any(|member| host(member) == host(&self.address));
         leads.retain(|group| group.store.leader().map(host) == Some(host(&self.address)));
         let report = Report {
             rack: self.rack.lock().clone(),
@@ -119,6 +124,8 @@ impl Heartbeat {
             databases,
             follows: Vec::new(),
             relayed,
+            votes,
+            core_set: self.core_set.lock().filter(|_| self.groups.upgrade().is_complete(ProtocolVersion::V7)),
         };
         Server {
             key,
@@ -172,6 +179,7 @@ impl Heartbeat {
     fn take_stock(&self, period: Duration, relayed: &[Arc<Served>]) {
         let relaying = self.relay_load.lock().look(relayed);
         let (usage, entries) = (self.gauge.lock()(), self.owners.lively_entries());
+        *self.core_set.lock() = usage.map(|it| it.core_set);
         let worked: Duration = entries.iter().map(|entry| entry.tracker.lock().new_work(&entry.owner)).sum();
         let worked = (worked + relaying.0).div_duration_f32(period);
         let bytes: u64 = entries.iter().map(|entry| entry.tracker.lock().new_bytes(&entry.owner)).sum();

@@ -16,6 +16,8 @@ const MOST_OVERHEAD: f32 = 5.0;
 const DEAREST_BYTE: f32 = 25e-9;
 /// A machine with this much of a core idle has no program that takes whatever it can.
 const LEISURE: f32 = 0.05;
+/// A host that slows its machine down by more has made it smaller.
+const MOST_SLOWED: f32 = 2.0;
 const NEARLY_FULL: f32 = 0.85;
 /// These say for what part of the time the busiest reactor is running or waiting for a core.
 const IN_DEMAND: f32 = 0.3;
@@ -34,6 +36,8 @@ const MOST_LATE_SECONDS: u8 = 15;
 pub struct Usage {
     /// The cores that the server may run on.
     pub cores: f32,
+    /// Tells those from any other cores of its machine.
+    pub core_set: u64,
     /// What all of its threads have used.
     pub used: f32,
     /// What no program has used.
@@ -54,6 +58,7 @@ impl Usage {
     /// That of a machine of one core with nothing to do.
     pub const IDLE: Self = Self {
         cores: 1.0,
+        core_set: 0,
         used: 0.0,
         idle: 1.0,
         running: 0.0,
@@ -62,6 +67,16 @@ impl Usage {
         carried: 0.0,
         foreign: 0.0,
     };
+
+    /// The same on a machine whose programs have had `busy` cores, and whose host has `stolen` more from them.
+    ///
+    /// A host steals only from a core that has work. So that time would move with a database, and counts as part of its demand.
+    /// Otherwise any machine that is idle would look larger than one that is at work.
+    pub fn slowed(self, busy: f32, stolen: f32) -> Self {
+        let slowness = (1.0 + stolen / busy.max(f32::EPSILON)).min(MOST_SLOWED);
+        let [used, running, foreign] = [self.used, self.running, self.foreign].map(|it| it * slowness);
+        Self { used, running, foreign, ..self }
+    }
 }
 
 /// What is carried from one second to the next.

@@ -93,6 +93,7 @@ struct Flaws {
     is_too_small: bool,
     shares_rack: bool,
     lacks_cache: bool,
+    is_busy: bool,
 }
 
 /// What the standbys have taken on.
@@ -142,6 +143,7 @@ impl<'a> Pledges<'a> {
             is_too_small: fullness > limit,
             shares_rack: owner.fault_domain() == standby.fault_domain(),
             lacks_cache: followed > limit * cache_bytes.saturating_sub(bytes).min(cache_bytes / 2) as f32,
+            is_busy: standby.owns_busy_database(),
         }
     }
 

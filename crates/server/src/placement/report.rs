@@ -5,6 +5,8 @@ use pagefold_format::DatabaseId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::relaying::is_candidate;
+
 /// Names a server in few bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerKey {
@@ -50,9 +52,15 @@ pub struct Report {
     pub databases: Vec<Demand>,
     /// Those that it stands by for, and whether it is warm for each.
     pub follows: Vec<(DatabaseId, bool)>,
-    /// Those that it relays. They count in `load` and `traffic`. It is stored apart, where version 6 does not look.
+    /// Those that it relays. They count in `load` and `traffic`. This and the rest are stored apart, where version 6 does not look.
     #[serde(skip)]
     pub relayed: Vec<Relayed>,
+    /// Whether a member of etcd is on its machine.
+    #[serde(skip)]
+    pub votes: bool,
+    /// As in [`Usage`](super::Usage), if it is known.
+    #[serde(skip)]
+    pub core_set: Option<u64>,
 }
 
 /// What one database takes of a relay.
@@ -142,6 +150,19 @@ impl Server {
     /// What it may be lost along with: its rack, or else its machine.
     pub fn fault_domain(&self) -> &str {
         self.report.rack.as_deref().unwrap_or(host(&self.address))
+    }
+
+    /// Whether both draw on the same cores, so that neither can relieve the other.
+    pub fn shares_cores_with(&self, other: &Self) -> bool {
+        let is_local = |host: &str| host.starts_with("127.") || ["localhost", "[::1]"].contains(&host);
+        let [one, another] = [self, other].map(|it| host(&it.address));
+        (one == another || is_local(one) && is_local(another))
+            && self.report.core_set.zip(other.report.core_set).is_none_or(|(one, other)| one == other)
+    }
+
+    /// Whether one of its databases takes so much of it that it may need relays.
+    pub fn owns_busy_database(&self) -> bool {
+        self.report.databases.first().is_some_and(|it| is_candidate((it.requests, it.cores), self.cores()))
     }
 
     /// The cores that it spends as a database's relay.

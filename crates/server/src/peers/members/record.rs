@@ -29,16 +29,18 @@ pub struct StoredMember {
     since_version_5: Trailing<Load>,
     #[serde(default, skip_serializing_if = "Trailing::is_absent")]
     keyring: Trailing<KeyringSummary>,
-    /// Only a relay has it, and there is none before the upgrade to version 7 is complete.
+    /// No server has it before the upgrade to version 7 is complete.
     #[serde(default, skip_serializing_if = "Trailing::is_absent")]
     since_version_7: Trailing<Relaying>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Relaying {
     /// If not, the field before only keeps its place.
     has_keyring: bool,
     relayed: Vec<Relayed>,
+    votes: bool,
+    core_set: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,9 +84,10 @@ impl From<Member> for StoredMember {
         Member { address, load, is_starved, databases, reported, version, report, keyring }: Member,
     ) -> Self {
         let mut report = Arc::unwrap_or_clone(report);
+        let (relayed, Report { votes, core_set, .. }) = (std::mem::take(&mut report.relayed), &report);
+        let may_relay = core_set.is_some() || !relayed.is_empty();
         let relaying =
-            Relaying { has_keyring: keyring.is_some(), relayed: std::mem::take(&mut report.relayed) };
-        let is_relay = !relaying.relayed.is_empty();
+            Relaying { has_keyring: keyring.is_some(), relayed, votes: *votes, core_set: *core_set };
         Self {
             address,
             load: if is_starved { STARVED_LOAD } else { load },
@@ -96,14 +99,14 @@ impl From<Member> for StoredMember {
                 Load { load, is_starved, report },
             ),
             keyring: Trailing::when(
-                keyring.is_some() || is_relay,
+                keyring.is_some() || may_relay,
                 keyring.unwrap_or(KeyringSummary {
                     hash: [0; 8],
                     has_revocations: false,
                     is_outdated: false,
                 }),
             ),
-            since_version_7: Trailing::when(is_relay, relaying),
+            since_version_7: Trailing::when(may_relay, relaying),
         }
     }
 }
@@ -125,14 +128,14 @@ impl From<StoredMember> for Member {
         let older = Load { load: if is_starved { 0 } else { load }, is_starved, report: Report::default() };
         let (Load { load, is_starved, mut report }, version) =
             (since_version_5.or(older), version.or(ProtocolVersion::V2));
-        let Relaying { has_keyring, relayed } =
-            since_version_7.or(Relaying { has_keyring: true, relayed: Vec::new() });
+        let Relaying { has_keyring, relayed, votes, core_set } =
+            since_version_7.or(Relaying { has_keyring: true, ..Relaying::default() });
         let keyring = if let (Trailing::Present(keyring), true) = (keyring, has_keyring) {
             Some(keyring)
         } else {
             None
         };
-        report.relayed = relayed;
+        (report.relayed, report.votes, report.core_set) = (relayed, votes, core_set);
         Self { address, load, is_starved, databases, reported, version, report: report.into(), keyring }
     }
 }
@@ -153,7 +156,13 @@ mod tests {
         {
             let member = Member {
                 version: ProtocolVersion::V7,
-                report: Report { relayed: relayed.clone(), ..Report::default() }.into(),
+                report: Report {
+                    relayed: relayed.clone(),
+                    votes: true,
+                    core_set: Some(8),
+                    ..Report::default()
+                }
+                .into(),
                 keyring,
                 ..postcard::from_bytes(bytes.as_ref().unwrap()).unwrap()
             };
