@@ -91,7 +91,7 @@ impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
             Self::CommitDated(..) | Self::Reclaim(transaction::HeldLock::Endable(..)) => ProtocolVersion::V7,
-            Self::ReclaimOn(..) => ProtocolVersion::V7,
+            Self::ReclaimOn(..) | Self::StageFrees(..) => ProtocolVersion::V7,
             _ => ProtocolVersion::OLDEST,
         }
     }

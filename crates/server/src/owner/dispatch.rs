@@ -102,10 +102,10 @@ impl Owner {
             CommitStep::Changed(from, to) => {
                 self.later(reply, async move |owner| owner.changed(from, to).await)
             }
-            CommitStep::Stage { batch, bases, is_new } => {
+            CommitStep::Stage(batch, staging) => {
                 let charge = reply.charge.take().expect("a batch is always charged");
                 self.later(reply, async move |owner| {
-                    owner.stage(caller, limits, batch, bases, is_new, charge).await
+                    owner.stage(caller, limits, batch, staging, charge).await
                 })
             }
             CommitStep::Save { commit, conditions, expiry, writer_date } => {

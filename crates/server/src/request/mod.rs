@@ -18,7 +18,7 @@ use pagefold_protocol::At;
 
 pub use self::chores::Sought;
 pub use self::cost::WAITING_BYTES;
-pub use self::step::{CommitStep, Notice, Read, Step, Turn};
+pub use self::step::{CommitStep, Notice, Read, Staging, Step, Turn};
 use crate::access::overload::{Size, Work};
 
 /// What a request needs, what it costs, and where it waits.
