@@ -13,6 +13,7 @@ mod log_queue;
 mod options;
 mod output;
 mod pattern;
+mod preload;
 mod present;
 mod read_only;
 mod rig;
