@@ -45,7 +45,16 @@ pub fn seen_by_servers(admin: &Admin) -> Result<Vec<NodeStatus>> {
             nodes.retain(|node| {
                 node.healthy || !rest.iter().any(|it| it.role == "retired" && it.address == node.name)
             });
-            nodes.extend(rest.into_iter().map(of_health).filter(|it| it.role != "server" || !it.healthy));
+            for node in rest.into_iter().filter(|it| it.role != "server" || it.trouble.is_some()) {
+                match nodes.iter_mut().find(|it| node.role == "server" && it.name == node.address) {
+                    Some(same) => {
+                        let trouble = node.trouble.unwrap_or_default();
+                        same.detail += &format!("; its supervisor says of {}: {trouble}", node.name);
+                        same.healthy = false;
+                    }
+                    None => nodes.push(of_health(node)),
+                }
+            }
         }
         Some(Err(why)) => nodes.push(NodeStatus {
             name: "supervisor".into(),

@@ -195,7 +195,11 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         use pagefold_client::Error;
-        let (status, text) = match self.0.downcast_ref() {
+        let cause = match self.0.downcast_ref() {
+            Some(pagefold_inspect::Error::Client(error)) => Some(error),
+            _ => self.0.downcast_ref(),
+        };
+        let (status, text) = match cause {
             Some(denial @ Error::Denied(_)) => (StatusCode::FORBIDDEN, denial.to_string()),
             Some(Error::NotFound(_)) => (StatusCode::NOT_FOUND, format!("{:#}", self.0)),
             Some(Error::Unavailable(_) | Error::Busy(_)) => {
