@@ -35,7 +35,6 @@ pub use access::limits::Limits;
 pub use admin::examiner::Examiner;
 pub use commit_store::groups::CommitStores;
 pub use metrics::monitor::metrics_response;
-pub use metrics::visitors::{Visitor, Visitors};
 pub use ownership::RelayCount;
 pub use pagefold_history::{DiskCache, Options, Presents};
 pub use placement::Usage;

@@ -2,6 +2,7 @@
 
 mod bookings;
 mod drivers;
+mod gateway;
 mod newest;
 mod packages;
 

@@ -202,7 +202,7 @@ impl Args {
             etcd: self.etcd.clone(),
             is_etcd_supervised: self.etcd_is_supervised,
             packs: self.packs.clone().or_else(|| data.join("packs").to_str().map(Into::into)),
-            certificate: self.security.tls_cert.clone(),
+            certificate: self.security.guards.tls_cert.clone(),
             data,
         }
     }

@@ -5,5 +5,4 @@ pub(crate) mod gauge;
 pub(crate) mod monitor;
 pub(crate) mod stages;
 pub(crate) mod traffic;
-pub(crate) mod visitors;
 pub(crate) mod work_time;

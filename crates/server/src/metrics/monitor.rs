@@ -116,9 +116,7 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>, addition: Addition) {
         .route("/metrics", get(move |node| metrics(node, addition)))
         .route("/healthz", get(async || "alive\n"))
         .route("/readyz", get(ready));
-    if let Err(error) =
-        axum::serve(crate::metrics::visitors::Visitors::new(listener), routes.with_state(node)).await
-    {
+    if let Err(error) = axum::serve(pagefold_web::Visitors::new(listener), routes.with_state(node)).await {
         tracing::error!(%error, "stopped serving metrics");
     }
 }

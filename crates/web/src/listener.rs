@@ -1,30 +1,42 @@
-//! HTTPS.
+//! HTTP, or HTTPS.
 
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use axum::Router;
 use axum::serve::Listener;
 use pagefold_access::tls::Identity;
-use pagefold_server::{Visitor, Visitors};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use crate::visitors::{Visitor, Visitors};
+
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(10);
 
+/// Serves HTTPS if there is a certificate. After `stop` it takes no more requests, and returns once it has answered all.
+pub async fn serve(
+    tcp: Visitors,
+    identity: Option<watch::Receiver<Identity>>,
+    routes: Router,
+    stop: impl Future<Output = ()> + Send + 'static,
+) -> io::Result<()> {
+    match identity {
+        Some(identity) => {
+            let listener = TlsListener { tcp, identity, handshakes: JoinSet::new() };
+            axum::serve(listener, routes).with_graceful_shutdown(stop).await
+        }
+        None => axum::serve(tcp, routes).with_graceful_shutdown(stop).await,
+    }
+}
+
 /// Shakes hands side by side, so that a slow visitor holds up nobody.
-pub struct TlsListener {
+struct TlsListener {
     tcp: Visitors,
     identity: watch::Receiver<Identity>,
     handshakes: JoinSet<Option<(TlsStream<Visitor>, SocketAddr)>>,
-}
-
-impl TlsListener {
-    pub fn new(tcp: Visitors, identity: watch::Receiver<Identity>) -> Self {
-        Self { tcp, identity, handshakes: JoinSet::new() }
-    }
 }
 
 impl Listener for TlsListener {

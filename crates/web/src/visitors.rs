@@ -19,6 +19,7 @@ const MOST_VISITORS: usize = 256;
 /// Keeps a bounded number of connections. The one that has been idle longest makes way for a new one.
 pub struct Visitors {
     tcp: TcpListener,
+    most: usize,
     open: VecDeque<Weak<Mutex<Connection>>>,
 }
 
@@ -34,12 +35,17 @@ struct Connection {
 impl Visitors {
     /// Takes over a listener.
     pub fn new(tcp: TcpListener) -> Self {
-        Self { tcp, open: VecDeque::new() }
+        Self::up_to(MOST_VISITORS, tcp)
+    }
+
+    /// The same, for a process that has descriptors for so many.
+    pub fn up_to(most: usize, tcp: TcpListener) -> Self {
+        Self { tcp, most, open: VecDeque::new() }
     }
 
     fn make_room(&mut self) {
         self.open.retain(|connection| connection.strong_count() > 0);
-        if self.open.len() < MOST_VISITORS {
+        if self.open.len() < self.most {
             return;
         }
         let served = |n: &usize| self.open[*n].upgrade().map(|connection| connection.lock().served);

@@ -1,4 +1,4 @@
-//! Sharing the console's capacity among its visitors.
+//! Sharing a listener's capacity among its visitors.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
@@ -23,6 +23,7 @@ pub struct Permit {
 }
 
 impl Limiter {
+    /// With so many places.
     pub fn new(most: usize) -> Self {
         Self { all: Semaphore::new(most).into(), share: most.div_ceil(SHARES), visitors: Mutex::default() }
     }
