@@ -17,6 +17,13 @@ const COPIES: usize = 3;
 /// About what a statement's result takes beside its rows and columns.
 const RESULT_BYTES: usize = 100;
 
+#[derive(Clone, Copy)]
+pub enum Form {
+    Pipeline,
+    /// For one batch.
+    Cursor,
+}
+
 /// What is left for one request's answer.
 pub struct Room(Charge);
 
@@ -81,7 +88,7 @@ impl Room {
     }
 
     /// The memory stays charged until the answer has been sent.
-    fn into_body(self, write: impl FnOnce(&mut Vec<u8>) -> io::Result<()>) -> Bytes {
+    pub fn into_answer(self, form: Form, baton: Option<&str>, replies: &[Result<Reply, Failure>]) -> Bytes {
         struct Body(Vec<u8>, #[expect(dead_code, reason = "it is kept to be dropped")] Room);
         impl AsRef<[u8]> for Body {
             fn as_ref(&self) -> &[u8] {
@@ -89,31 +96,8 @@ impl Room {
             }
         }
         let mut json = Vec::with_capacity(self.used() + 2 * RESULT_BYTES);
-        write(&mut json).expect("a vector takes all");
+        write_answer(&mut json, form, baton, replies).expect("a vector takes all");
         Bytes::from_owner(Body(json, self))
-    }
-
-    pub fn into_pipeline(self, baton: Option<&str>, replies: &[Result<Reply, Failure>]) -> Bytes {
-        self.into_body(|out| {
-            write!(out, r#"{{"baton":{},"base_url":null,"results":"#, json(&baton))?;
-            write_list(out, replies, |out, reply| match reply {
-                Ok(reply) => write_reply(out, reply),
-                Err(failure) => write!(out, r#"{{"type":"error","error":{}}}"#, json(failure)),
-            })?;
-            out.write_all(b"}")
-        })
-    }
-
-    pub fn into_cursor(self, baton: Option<&str>, outcomes: &Result<Vec<Outcome>, Failure>) -> Bytes {
-        self.into_body(|out| {
-            writeln!(out, r#"{{"baton":{},"base_url":null}}"#, json(&baton))?;
-            match outcomes {
-                Ok(all) => {
-                    all.iter().enumerate().try_for_each(|(step, outcome)| write_step(out, step, outcome))
-                }
-                Err(failure) => writeln!(out, r#"{{"type":"error","error":{}}}"#, json(failure)),
-            }
-        })
     }
 }
 
@@ -162,6 +146,35 @@ fn write_list<T>(
         write(out, item)?;
     }
     out.write_all(b"]")
+}
+
+fn write_answer(
+    out: &mut Vec<u8>,
+    form: Form,
+    baton: Option<&str>,
+    replies: &[Result<Reply, Failure>],
+) -> io::Result<()> {
+    let write_failure =
+        |out: &mut Vec<u8>, failure| write!(out, r#"{{"type":"error","error":{}}}"#, json(failure));
+    write!(out, r#"{{"baton":{},"base_url":null"#, json(&baton))?;
+    match (form, replies) {
+        (Form::Cursor, [Ok(Reply::Batch(outcomes))]) => {
+            out.write_all(b"}\n")?;
+            outcomes.iter().enumerate().try_for_each(|(step, outcome)| write_step(out, step, outcome))
+        }
+        (Form::Cursor, [Err(failure)]) => {
+            out.write_all(b"}\n")?;
+            write_failure(out, failure).and_then(|()| writeln!(out))
+        }
+        _ => {
+            out.write_all(br#","results":"#)?;
+            write_list(out, replies, |out, reply| match reply {
+                Ok(reply) => write_reply(out, reply),
+                Err(failure) => write_failure(out, failure),
+            })?;
+            out.write_all(b"}")
+        }
+    }
 }
 
 fn write_reply(out: &mut Vec<u8>, reply: &Reply) -> io::Result<()> {

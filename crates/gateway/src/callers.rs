@@ -1,6 +1,6 @@
 //! The tokens that are in use. Nothing that a token guards is shared with another, even of the same tenant.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -43,7 +43,7 @@ pub struct Caller {
     /// What the token grants, and the keyring as it was when it last vouched for that.
     grant: Option<(Grant, Mutex<watch::Receiver<Keyring>>)>,
     /// Connections that are as new, the latest last.
-    spares: Mutex<VecDeque<(Name, Instant, Connection)>>,
+    spares: Mutex<Vec<(Name, Instant, Connection)>>,
 }
 
 impl Callers {
@@ -101,24 +101,24 @@ impl Callers {
 
     /// Closes the spare connections to a database, since its name may come to stand for another.
     pub fn forget(&self, name: &Name) {
-        self.close_spares(|spare, _| spare == name);
+        drop(self.take_spares(|spare, _| spare == name));
     }
 
-    pub fn sweep(&self) {
-        self.close_spares(|_, since| since.elapsed() > KEPT_FOR);
+    /// Forgets the tokens that are no longer used, and gives up the spare connections that are not.
+    pub fn take_unused(&self) -> Vec<Connection> {
         let is_unused =
             |caller: &Arc<Caller>| Arc::strong_count(caller) == 1 && caller.spares.lock().is_empty();
         self.known.lock().callers.retain(|_, (caller, used)| used.elapsed() < KEPT_FOR || !is_unused(caller));
+        self.take_spares(|_, since| since.elapsed() > KEPT_FOR)
     }
 
-    fn close_spares(&self, is_closed: impl Fn(&Name, Instant) -> bool) {
-        let all = Vec::from_iter(self.known.lock().callers.values().map(|(caller, _)| caller.clone()));
-        for caller in all {
+    fn take_spares(&self, is_taken: impl Fn(&Name, Instant) -> bool) -> Vec<Connection> {
+        let mut taken = Vec::new();
+        for (caller, _) in self.known.lock().callers.values() {
             let mut spares = caller.spares.lock();
-            let closed: VecDeque<_>;
-            (closed, *spares) = spares.drain(..).partition(|(name, since, _)| is_closed(name, *since));
-            drop((spares, closed));
+            taken.extend(spares.extract_if(.., |(name, since, _)| is_taken(name, *since)).map(|(.., db)| db));
         }
+        taken
     }
 }
 
@@ -152,15 +152,15 @@ impl Caller {
     pub fn take_spare(&self, name: &Name) -> Option<Connection> {
         let mut spares = self.spares.lock();
         let place = spares.iter().rposition(|(spare, ..)| spare == name)?;
-        spares.remove(place).map(|(.., connection)| connection)
+        Some(spares.remove(place).2)
     }
 
     /// Keeps a connection to the present for the token's next stream, if it is as new. Spares leave memory to those in use.
     pub fn keep_spare(&self, name: &Name, connection: Connection) {
         let Some(connection) = connection.renewed() else { return };
         let mut spares = self.spares.lock();
-        spares.push_back((name.clone(), Instant::now(), connection));
-        let oldest = (spares.len() > MOST_SPARES || !self.account.is_half_free()).then(|| spares.pop_front());
+        spares.push((name.clone(), Instant::now(), connection));
+        let oldest = (spares.len() > MOST_SPARES || !self.account.is_half_free()).then(|| spares.remove(0));
         drop((spares, oldest));
     }
 }

@@ -1,5 +1,6 @@
 //! One SQLite connection, which runs a caller's statements and says truly what came of each.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -40,7 +41,7 @@ pub struct Connection {
     /// Whether it may differ from a new one.
     has_traces: bool,
     /// How many transactions it has saved, or may have.
-    commits: u64,
+    commits: Cell<u64>,
 }
 
 /// A moment between transactions, to which one that has lost can go back.
@@ -90,7 +91,7 @@ impl Connection {
             counters,
             has_refused,
             has_traces: false,
-            commits: 0,
+            commits: 0.into(),
         })
     }
 
@@ -109,19 +110,36 @@ impl Connection {
 
     /// The connection, if SQL could not tell it from a new one.
     pub fn renewed(self) -> Option<Self> {
-        let is_clean = !self.has_traces && self.is_autocommit();
+        let _charging = self.account.charging();
+        // The extension keeps the reason for a lone write that it has run again.
+        let has_reason = || self.may_have_saved() && !self.ask("pagefold_error").is_empty();
+        if self.has_traces || !self.is_autocommit() || has_reason() {
+            return None;
+        }
+        self.commits.set(0);
         self.counters.set(self.db(), Counts::default());
         counters::has_read(self.db(), true);
-        is_clean.then_some(self)
+        Some(self)
+    }
+
+    pub fn may_have_saved(&self) -> bool {
+        self.commits.get() > 0
+    }
+
+    /// Whether it has saved anything since this was last called, or may have.
+    fn count_commits(&self) -> bool {
+        let commits = pagefold_take_commits();
+        self.commits.update(|before| before + u64::from(commits));
+        commits > 0
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { counts: self.counters.get(self.db()), commits: self.commits }
+        Mark { counts: self.counters.get(self.db()), commits: self.commits.get() }
     }
 
     /// After a busy error. Whether other writers were its cause, and nothing has been saved since the mark.
     pub fn has_lost_since(&self, mark: Mark) -> bool {
-        self.commits == mark.commits && self.ask("pagefold_hindrance").is_empty()
+        self.commits.get() == mark.commits && self.ask("pagefold_hindrance").is_empty()
     }
 
     /// Rolls back, and says whether that has worked.
@@ -168,7 +186,7 @@ impl Connection {
                 this.run(&mut statement, false, false, room)?;
                 room.go_back_to(used);
                 // It is known to be saved, and casts no doubt on a later failure.
-                pagefold_take_commits();
+                this.count_commits();
             }
             Ok(())
         })
@@ -211,8 +229,7 @@ impl Connection {
         pagefold_take_commits();
         self.has_refused.store(false, Relaxed);
         let result = self.forget_earlier_version(sql).and_then(|()| work(self));
-        let commits = pagefold_take_commits();
-        self.commits += u64::from(commits);
+        let has_saved = self.count_commits();
         result.map_err(|fault| {
             let failure = match fault {
                 Fault::Ours(failure) => failure,
@@ -221,7 +238,7 @@ impl Connection {
             let is_constraint = failure.kind == Kind::Sqlite(ffi::SQLITE_CONSTRAINT as u8);
             self.has_traces |= !is_constraint;
             // `OR FAIL` saves the rows before the one that breaks a constraint.
-            match commits > 0 && !is_constraint && failure.kind != Kind::Unknown {
+            match has_saved && !is_constraint && failure.kind != Kind::Unknown {
                 true => Failure::unknown(failure.message),
                 false => failure,
             }

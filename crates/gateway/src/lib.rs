@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | `web`, `address`, `request` | Read it. |
 //! | `callers` | Knows its token. Each token has its own client, so its own links and page cache, and its own spare connections. |
+//! | `service` | Gives it a thread and its time. `opening` gives it a connection, if there is no spare one. |
 //! | `streams` | Finds its stream by the baton, or lets a new one in, and ends those that are abandoned. |
 //! | `stream`, `batch` | Carry out its parts, and repeat a whole transaction that has lost. |
 //! | `connection` | Runs a statement, within `confinement`, `memory` and `alarm`. |
@@ -28,6 +29,7 @@ mod management;
 mod memory;
 mod opening;
 mod request;
+mod service;
 mod stream;
 mod streams;
 mod value;
@@ -41,17 +43,19 @@ use anyhow::Context;
 use futures::FutureExt;
 use pagefold_access::Keyring;
 use pagefold_access::tls::Identity;
+use pagefold_client::{Client, Settings};
 use pagefold_web::{Visitors, serve};
 use rustix::net::sockopt::{set_tcp_nodelay, set_tcp_user_timeout};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
+use crate::callers::Callers;
 pub use crate::management::report;
+use crate::service::Service;
+use crate::streams::Streams;
 
 const MOST_SOCKETS: usize = 8192;
-/// How often statements and streams are held against their limits on time.
-const TICK: Duration = Duration::from_millis(100);
 /// SQLite recurses over what a caller has nested.
 const STACK_BYTES: usize = 64 << 20;
 
@@ -91,23 +95,21 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     memory::count_sqlites()?;
     pagefold_sqlite::register()?;
-    let gateway = Arc::new(web::Gateway::new(&config)?);
-    let Config { listen, identity, request_time, .. } = config;
+    // A mistake in the environment shows now, and not at each request.
+    Client::new(Settings { token_file: None, ..Settings::from_env()? })?;
+    let Config { listen, identity, keyring, request_time, idle_transaction, memory } = config;
+    let service =
+        Arc::new(Service::new(Callers::new(keyring, memory), Streams::new(idle_transaction), request_time));
+    let routes = web::router(service.clone(), identity.is_none() && listen.ip().is_loopback());
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     // Each accepted socket inherits these. The second frees an answer that its caller does not read.
     set_tcp_nodelay(&listener, true)?;
     set_tcp_user_timeout(&listener, 60_000)?;
     ready(&format!("{}://{}", if identity.is_some() { "https" } else { "http" }, listener.local_addr()?))?;
 
-    let swept = gateway.clone();
-    std::thread::spawn(move || {
-        loop {
-            std::thread::sleep(TICK);
-            swept.sweep();
-        }
-    });
+    tokio::spawn(service.clone().enforce_times());
     let stop = stop.shared();
-    let served = serve(Visitors::up_to(MOST_SOCKETS, listener), identity, web::router(gateway), stop.clone());
+    let served = serve(Visitors::up_to(MOST_SOCKETS, listener), identity, routes, stop.clone());
     tokio::select! {
         served = served => Ok(served?),
         () = stop.then(|()| tokio::time::sleep(request_time)) => Ok(()),

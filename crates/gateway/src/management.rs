@@ -22,7 +22,7 @@ const WAIT_FOR_TURN: Duration = Duration::from_secs(5);
 const LONGEST_JOB: Duration = Duration::from_secs(600);
 
 /// The body of a `PUT`. Each source may name the past, as a URL does.
-#[derive(Default, Deserialize)]
+#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Origin {
     from: Option<String>,

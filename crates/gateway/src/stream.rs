@@ -25,7 +25,8 @@ pub struct Stream {
     state: State,
     stored: Stored,
     has_lost_database: bool,
-    _permit: Permit,
+    may_have_saved: bool,
+    place: Permit,
 }
 
 enum State {
@@ -52,9 +53,9 @@ impl Stored {
 }
 
 impl Stream {
-    pub fn new(caller: Arc<Caller>, address: Address, connection: Connection, _permit: Permit) -> Self {
+    pub fn new(caller: Arc<Caller>, address: Address, connection: Connection, place: Permit) -> Self {
         let (state, stored) = (State::Open(connection), Stored::default());
-        Self { caller, address, state, stored, has_lost_database: false, _permit }
+        Self { caller, address, state, stored, has_lost_database: false, may_have_saved: false, place }
     }
 
     pub fn is_open(&self) -> bool {
@@ -74,6 +75,14 @@ impl Stream {
         self.has_lost_database
     }
 
+    pub fn may_have_saved(&self) -> bool {
+        self.may_have_saved
+    }
+
+    pub fn into_place(self) -> Permit {
+        self.place
+    }
+
     pub fn serve(&mut self, request: &Request, room: &mut Room, deadline: Instant) -> Result<Reply, Failure> {
         if matches!(request, Request::Close) {
             if let State::Open(db) = std::mem::replace(&mut self.state, State::Closed)
@@ -85,6 +94,7 @@ impl Stream {
             return Ok(Reply::Done("close"));
         }
         let reply = self.carry_out(request, room, deadline).map_err(|failure| room.charged(failure));
+        self.may_have_saved |= matches!(&self.state, State::Open(db) if db.may_have_saved());
         match &reply {
             Ok(Reply::Batch(outcomes)) => {
                 outcomes.iter().flatten().for_each(|it| self.note(it.as_ref().err()))

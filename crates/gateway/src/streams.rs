@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use pagefold_web::{Limiter, Permit};
 use parking_lot::Mutex;
+use tokio::task::coop::unconstrained;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -38,24 +39,25 @@ impl Streams {
         Self { places: Limiter::new(MOST), idle_transaction, waiting: Mutex::default() }
     }
 
-    /// A place for a new stream. Callers often leave theirs open, so the tenant's idlest makes way unless it has a transaction.
+    /// A place for a new stream. Callers often leave theirs open, so the idlest that has no transaction makes way.
     pub async fn place_for(&self, caller: &Caller) -> Result<Permit, Failure> {
         let acquire = || self.places.acquire(Some(&caller.tenant));
-        if let Some(permit) = acquire().now_or_never() {
+        if let Some(permit) = unconstrained(acquire()).now_or_never() {
             return Ok(permit);
         }
-        let idlest = self.take_idlest(&caller.tenant);
+        let idlest = self.take_idlest(|tenant| tenant == caller.tenant);
+        let idlest = idlest.or_else(|| self.places.is_full().then(|| self.take_idlest(|_| true))?);
         spawn_blocking(|| drop(idlest));
         let refusal =
             |_| Kind::TooMany.because("the tenant or the gateway has as many streams as it may; try again");
         timeout(WAIT_FOR_PLACE, acquire()).await.map_err(refusal)
     }
 
-    fn take_idlest(&self, tenant: &str) -> Option<Waiting> {
+    fn take_idlest(&self, is_of: impl Fn(&str) -> bool) -> Option<Waiting> {
         let mut waiting = self.waiting.lock();
         let own = waiting
             .iter()
-            .filter(|(_, it)| it.stream.caller.tenant == tenant && !it.stream.is_in_transaction());
+            .filter(|(_, it)| is_of(&it.stream.caller.tenant) && !it.stream.is_in_transaction());
         let baton = own.min_by_key(|(_, it)| it.until)?.0.clone();
         waiting.remove(&baton)
     }

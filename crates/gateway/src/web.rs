@@ -1,10 +1,11 @@
-//! The routes, and a request's way from its socket to a thread that may wait.
+//! The routes, and what every request must satisfy.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{BodyDataStream, HttpBody};
 use axum::extract::{Path, Query, Request as HttpRequest, State};
+use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -12,231 +13,133 @@ use axum::routing::{any, get};
 use axum::{Json, Router};
 use futures::StreamExt;
 use pagefold_access::Access;
-use pagefold_client::{Client, Name, Settings};
 use pagefold_web::{bearer_token, is_from_other_site};
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::address::Address;
-use crate::alarm::Alarms;
-use crate::answer::{Reply, Room};
-use crate::callers::{Caller, Callers};
-use crate::connection::begins_with;
+use crate::answer::Form;
+use crate::callers::Caller;
 use crate::failure::{Failure, Kind};
-use crate::management::{Job, Management, Origin};
+use crate::management::Job;
 use crate::memory::Charge;
 use crate::request::{Cursor, Pipeline, Request};
-use crate::stream::Stream;
-use crate::streams::Streams;
-use crate::{Config, opening};
+use crate::service::Service;
 
 const MOST_REQUEST_BYTES: usize = 8 << 20;
 /// Once it has been parsed, a request may take so many times its length.
 const GROWTH: usize = 16;
+/// For so long the rest of a refused request is read. A caller whose socket is closed as it sends never sees the refusal.
+const DRAIN_FOR: Duration = Duration::from_secs(5);
 
 const ONLY_HTTP: &str = "this gateway speaks Hrana 2 and 3 in JSON, over HTTP, at /db/NAME/ with its last slash. It has no \
     WebSockets, Protobuf or embedded replicas, so give the client an http: or https: URL, and no syncUrl";
 
-pub struct Gateway {
-    /// Without TLS, on loopback, no other name than the machine's own should lead here.
-    is_local: bool,
-    request_time: Duration,
-    callers: Callers,
-    streams: Streams,
-    alarms: Alarms,
-    management: Management,
-}
-
-/// How the answer is to be written.
-#[derive(Clone, Copy)]
-enum Form {
-    Pipeline,
-    Cursor,
-}
-
-impl Gateway {
-    pub fn new(config: &Config) -> anyhow::Result<Self> {
-        // A mistake in the environment shows now, and not at each request.
-        Client::new(Settings { token_file: None, ..Settings::from_env()? })?;
-        Ok(Self {
-            is_local: config.identity.is_none() && config.listen.ip().is_loopback(),
-            request_time: config.request_time,
-            callers: Callers::new(config.keyring.clone(), config.memory),
-            streams: Streams::new(config.idle_transaction),
-            alarms: Alarms::default(),
-            management: Management::new(),
-        })
-    }
-
-    pub fn sweep(&self) {
-        self.alarms.ring();
-        drop(self.streams.take_abandoned());
-        self.callers.sweep();
-    }
-
-    async fn read(&self, caller: &Caller, body: Body) -> Result<(Vec<u8>, Charge), Failure> {
-        let check = |length| match length > MOST_REQUEST_BYTES {
-            true => {
-                Err(Kind::TooLarge.because(format!("a request may have {} MiB", MOST_REQUEST_BYTES >> 20)))
-            }
-            false => Ok(()),
-        };
-        check(body.size_hint().lower().try_into().unwrap_or(usize::MAX))?;
-        let read = async {
-            let (mut chunks, mut bytes, mut charge) =
-                (body.into_data_stream(), Vec::new(), caller.account.charge());
-            while let Some(chunk) = chunks.next().await {
-                let chunk = chunk.map_err(|why| Kind::Invalid.because(why))?;
-                check(bytes.len() + chunk.len())?;
-                charge.add(chunk.len() * GROWTH)?;
-                bytes.extend(chunk);
-            }
-            Ok((bytes, charge))
-        };
-        timeout(self.request_time, read)
-            .await
-            .map_err(|_| Kind::TooSlow.because("the request came too slowly"))?
-    }
-
-    async fn run_sql(
-        self: Arc<Self>,
-        caller: Arc<Caller>,
-        address: Address,
-        form: Form,
-        body: Body,
-    ) -> Result<Response, Failure> {
-        caller.may(Access::Read, &address.name)?;
-        let (body, charge) = self.read(&caller, body).await?;
-        let Pipeline { baton, requests } = match form {
-            Form::Pipeline => parse(&body)?,
-            Form::Cursor => parse(&body)
-                .map(|Cursor { baton, batch }| Pipeline { baton, requests: vec![Request::Batch(batch)] })?,
-        };
-        let stream_or_place = match baton {
-            Some(baton) => Ok(self.streams.take(&baton, &caller, &address)?),
-            None => Err(self.streams.place_for(&caller).await?),
-        };
-        // This goes on if the caller hangs up. Its stream then waits out its limit.
-        let answer = spawn_blocking(move || {
-            let _charge = charge;
-            let stream = stream_or_place.or_else(|place| {
-                let spare = address.past.is_none().then(|| caller.take_spare(&address.name)).flatten();
-                let open = || opening::open(&caller, &address, creates(&requests), &self.alarms);
-                spare.map_or_else(open, Ok).map(|db| Stream::new(caller, address, db, place))
-            });
-            stream.map(|stream| self.serve(stream, &requests, form))
-        });
-        let answer =
-            answer.await.map_err(|_| Failure::unknown("the gateway has failed at this request"))??;
-        Ok(([(header::CONTENT_TYPE, "application/json")], answer).into_response())
-    }
-
-    fn serve(&self, mut stream: Stream, requests: &[Request], form: Form) -> Bytes {
-        let (mut room, deadline) = (Room::new(&stream.caller.account), Instant::now() + self.request_time);
-        let mut replies =
-            Vec::from_iter(requests.iter().map(|request| stream.serve(request, &mut room, deadline)));
-        if stream.has_lost_database() {
-            self.callers.forget(&stream.address.name);
-        }
-        let baton = self.streams.put(stream);
-        match (form, replies.pop()) {
-            (Form::Cursor, Some(Ok(Reply::Batch(outcomes)))) => {
-                room.into_cursor(baton.as_deref(), &Ok(outcomes))
-            }
-            (Form::Cursor, Some(Err(failure))) => room.into_cursor(baton.as_deref(), &Err(failure)),
-            (_, last) => {
-                replies.extend(last);
-                room.into_pipeline(baton.as_deref(), &replies)
-            }
-        }
-    }
-
-    /// The job goes on if the caller hangs up.
-    async fn manage(self: Arc<Self>, caller: Arc<Caller>, name: Name, job: Job) -> Result<Response, Failure> {
-        let answer = Json(json!({"name": name}));
-        let done = tokio::spawn(async move {
-            let done = self.management.run(&caller, job).await;
-            _ = spawn_blocking(move || self.callers.forget(&name)).await;
-            done
-        });
-        done.await.map_err(|_| Failure::unknown("the gateway has failed at this request"))??;
-        Ok(answer.into_response())
-    }
-}
-
-pub fn router(gateway: Arc<Gateway>) -> Router {
+/// It `is_local` if it listens on loopback with no certificate.
+pub fn router(service: Arc<Service>, is_local: bool) -> Router {
     let routes =
         Router::new().route("/db/{*path}", any(answer)).fallback(async || Kind::NotFound.because(ONLY_HTTP));
     routes
-        .layer(middleware::from_fn_with_state(gateway.clone(), guard))
+        .layer(middleware::from_fn_with_state(is_local, guard))
         .route("/health", get(()))
-        .with_state(gateway)
+        .with_state(service)
 }
 
 /// The gateway has no page of its own, so whatever a browser sends for a page is another site's.
-async fn guard(State(gateway): State<Arc<Gateway>>, request: HttpRequest, next: Next) -> Response {
+async fn guard(State(is_local): State<bool>, request: HttpRequest, next: Next) -> Result<Response, Failure> {
     let headers = request.headers();
-    if is_from_other_site(&request, gateway.is_local) || headers.contains_key(header::ORIGIN) {
-        return Kind::Denied
-            .because("no web page may use the gateway, and on loopback no other host name")
-            .into_response();
+    if is_from_other_site(&request, is_local) || headers.contains_key(header::ORIGIN) {
+        return Err(
+            Kind::Denied.because("no web page may use the gateway, and on loopback no other host name")
+        );
     }
     if headers.get(header::UPGRADE).is_some_and(|to| to.as_bytes().eq_ignore_ascii_case(b"websocket")) {
-        return Kind::Unsupported.because(ONLY_HTTP).into_response();
+        return Err(Kind::Unsupported.because(ONLY_HTTP));
     }
-    next.run(request).await
+    Ok(next.run(request).await)
 }
 
 async fn answer(
-    State(gateway): State<Arc<Gateway>>,
+    State(service): State<Arc<Service>>,
     Path(path): Path<String>,
     Query(query): Query<Vec<(String, String)>>,
     request: HttpRequest,
 ) -> Result<Response, Failure> {
     let (head, body) = request.into_parts();
-    let caller = || gateway.callers.admit(bearer_token(&head.headers).unwrap_or_default());
+    let mut body = body.into_data_stream();
+    route(service, &head, &path, &query, &mut body).await.inspect_err(|_| {
+        tokio::spawn(timeout(DRAIN_FOR, async move { while let Some(Ok(_)) = body.next().await {} }));
+    })
+}
+
+async fn route(
+    service: Arc<Service>,
+    head: &Parts,
+    path: &str,
+    query: &[(String, String)],
+    body: &mut BodyDataStream,
+) -> Result<Response, Failure> {
     let before = |ends: &[&str]| ends.iter().find_map(|end| path.strip_suffix(end));
     let (name, form) = match head.method {
         Method::GET if before(&["/v2", "/v3"]).is_some() => return Ok(StatusCode::OK.into_response()),
-        Method::POST if let Some(name) = before(&["/v2/pipeline", "/v3/pipeline"]) => (name, Form::Pipeline),
-        Method::POST if let Some(name) = before(&["/v3/cursor"]) => (name, Form::Cursor),
-        Method::PUT | Method::DELETE => {
-            let (caller, address) = (caller()?, Address::parse(before(&["/"]).unwrap_or(&path), &query)?);
-            let job = match address.past {
-                Some(_) => return Err(Kind::Invalid.because("the past can't be created or dropped")),
-                None if head.method == Method::DELETE => Job::drop(&caller, &address.name)?,
-                None => {
-                    let (body, _charge) = gateway.read(&caller, body).await?;
-                    Job::create(
-                        &caller,
-                        &address.name,
-                        if body.is_empty() { Origin::default() } else { parse(&body)? },
-                    )?
-                }
-            };
-            return gateway.manage(caller, address.name, job).await;
+        Method::POST if let Some(name) = before(&["/v2/pipeline", "/v3/pipeline"]) => {
+            (name, Some(Form::Pipeline))
         }
+        Method::POST if let Some(name) = before(&["/v3/cursor"]) => (name, Some(Form::Cursor)),
+        Method::PUT | Method::DELETE => (before(&["/"]).unwrap_or(path), None),
         _ => return Err(Kind::NotFound.because(ONLY_HTTP)),
     };
-    let caller = caller()?;
-    gateway.run_sql(caller, Address::parse(name, &query)?, form, body).await
+    let caller = service.callers.admit(bearer_token(&head.headers).unwrap_or_default())?;
+    let address = Address::parse(name, query)?;
+    caller.may(Access::Read, &address.name)?;
+    let too_slow = |_| Kind::TooSlow.because("the request came too slowly");
+    let (body, charge) = timeout(service.request_time, read(&caller, body)).await.map_err(too_slow)??;
+    let Some(form) = form else { return manage(service, caller, address, &head.method, &body).await };
+    let pipeline = match form {
+        Form::Pipeline => parse(&body)?,
+        Form::Cursor => {
+            let Cursor { baton, batch } = parse(&body)?;
+            Pipeline { baton, requests: vec![Request::Batch(batch)] }
+        }
+    };
+    let answer = service.run_sql(caller, address, (pipeline, charge), form).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], answer).into_response())
+}
+
+async fn manage(
+    service: Arc<Service>,
+    caller: Arc<Caller>,
+    Address { name, past }: Address,
+    method: &Method,
+    body: &[u8],
+) -> Result<Response, Failure> {
+    let job = match past {
+        Some(_) => return Err(Kind::Invalid.because("the past can't be created or dropped")),
+        None if method == Method::DELETE => Job::drop(&caller, &name)?,
+        None => Job::create(&caller, &name, parse(if body.is_empty() { b"{}" } else { body })?)?,
+    };
+    service.manage(caller, name.clone(), job).await?;
+    Ok(Json(json!({"name": name})).into_response())
+}
+
+async fn read(caller: &Caller, body: &mut BodyDataStream) -> Result<(Vec<u8>, Charge), Failure> {
+    let check = |length| match length > MOST_REQUEST_BYTES {
+        true => Err(Kind::TooLarge.because(format!("a request may have {} MiB", MOST_REQUEST_BYTES >> 20))),
+        false => Ok(()),
+    };
+    check(HttpBody::size_hint(body).lower().try_into().unwrap_or(usize::MAX))?;
+    let (mut bytes, mut charge) = (Vec::new(), caller.account.charge());
+    while let Some(chunk) = body.next().await {
+        let chunk = chunk.map_err(|why| Kind::Invalid.because(why))?;
+        check(bytes.len() + chunk.len())?;
+        charge.add(chunk.len() * GROWTH)?;
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok((bytes, charge))
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
     serde_json::from_slice(body)
         .map_err(|why| Kind::Invalid.because(format!("nothing was run: {:.300}", why.to_string())))
-}
-
-/// Whether a stream's first request has a `CREATE`. Only that makes a missing database, so a late query can't undo a drop.
-fn creates(requests: &[Request]) -> bool {
-    requests.iter().any(|request| {
-        let is_script = matches!(request, Request::Sequence(_));
-        request
-            .texts()
-            .iter()
-            .flat_map(|sql| sql.split(move |it| is_script && it == ';'))
-            .any(|it| begins_with(it, &["create"]))
-    })
 }

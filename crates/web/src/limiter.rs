@@ -39,6 +39,11 @@ impl Limiter {
         Permit { _own, _common: acquire(self.all.clone()).await }
     }
 
+    /// Whether every place is taken.
+    pub fn is_full(&self) -> bool {
+        self.all.available_permits() == 0
+    }
+
     fn share_of(&self, token: &str) -> Arc<Semaphore> {
         let mut visitors = self.visitors.lock().expect("nothing panics under this lock");
         visitors.get(token).and_then(Weak::upgrade).unwrap_or_else(|| {

@@ -43,6 +43,7 @@ second.once(hoard)
 link = http.client.HTTPConnection("127.0.0.1", port)
 link.request("POST", "/db/shop/v2/pipeline", headers={"Content-Length": str(9 << 20)})
 assert link.getresponse().status == 413
+assert refusal(db.once, "SELECT ?", "x" * (20 << 20)).status == 413
 
 # An abandoned transaction gives up the lock.
 idle = Stream(quick, "shop")
@@ -69,6 +70,9 @@ for _ in range(256):
 assert refusal(left.run, "SELECT 1").code == "STREAM_EXPIRED"
 assert refusal(Stream(port, "shop", "ann").run, "SELECT 1").status == 429
 assert Stream(port, "shop", "bob").once("SELECT 1") == [(1,)]
+
+for tenant in range(1024 - 256 + 1):
+    Stream(port, "shop", f"tenant{tenant % 8}").run("SELECT 1")
 
 chain = ", ".join(f"c{it} AS (SELECT * FROM c{it + 1})" for it in range(5000))
 refusal(db.once, f"WITH {chain} SELECT * FROM c0")

@@ -7,6 +7,7 @@ import os
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
+from rig.by_url import elsewhere, write
 from rig.gateway import CLOSE, Stream, execute, gateway, refusal, rows, statement, transaction
 from rig.programs import free_address, free_port, port_of, serve
 from rig.script import in_thread, verdict, wait_for
@@ -46,7 +47,7 @@ MARK = "unheard-commit"
 
 
 def deafened(case):
-    """A gateway that hears nothing more from its server once the mark has gone there, and one that is not so cut off."""
+    """A gateway that hears nothing more from its server once the mark has gone there."""
     listener, is_deaf = socket.create_server(("127.0.0.1", free_port())), []
     real = free_address()
     serve("--advertise", f"127.0.0.1:{listener.getsockname()[1]}", port=port_of(real), data=f"data{case}")
@@ -67,7 +68,7 @@ def deafened(case):
 
     in_thread(accept)
     url = f"pagefold://127.0.0.1:{listener.getsockname()[1]}"
-    return Stream(gateway(env=dict(os.environ, PAGEFOLD_URL=url, PAGEFOLD_TIMEOUT="2")).port, "shop"), is_deaf
+    return url, gateway(env=dict(os.environ, PAGEFOLD_URL=url, PAGEFOLD_TIMEOUT="1")).port, is_deaf
 
 
 INSERT = f"INSERT INTO t VALUES ('{MARK[:7]}' || '{MARK[7:]}')"
@@ -81,17 +82,14 @@ WAYS = [
 
 
 def try_way(way, scene):
-    db, is_deaf = scene
-    db.once("CREATE TABLE t(a)")
-    refused = refusal(way, db)
+    url, port, is_deaf = scene
+    write(url, "shop", "CREATE TABLE t(a)")
+    # On a slow machine so short a timeout can run out before the commit is sent.
+    while not is_deaf:
+        refused = refusal(way, Stream(port, "shop"))
     assert refused.code == "SQLITE_IOERR_FSYNC" and "unknown" in refused.message, refused
     is_deaf.clear()
-
-    def saved():
-        with contextlib.suppress(Exception):
-            return Stream(db.port, "shop").once("SELECT count(*) FROM t")
-
-    assert wait_for(saved, 60) == [(1,)]
+    assert wait_for(lambda: elsewhere(url, "shop", "SELECT count(*) FROM t") == [[1]], 60)
 
 
 list(ThreadPoolExecutor(len(WAYS)).map(try_way, WAYS, [deafened(case) for case in range(len(WAYS))]))

@@ -6,8 +6,8 @@ import json
 import urllib.parse
 
 from rig.gateway import CLOSE, Stream, encode, execute, gateway, make_keys, refusal, rows, token
-from rig.programs import serve
-from rig.script import verdict
+from rig.programs import pf, serve
+from rig.script import succeeded, verdict
 
 keys = make_keys()
 serve(*keys)
@@ -42,6 +42,11 @@ assert refusal(db("ann").once, "SELECT * FROM t").status == 404
 assert refusal(db("ann").http, "DELETE").status == 404
 db("ann").once("CREATE TABLE t AS SELECT 'new'")
 assert db("ann").once("SELECT * FROM t") == [("new",)]
+
+# A spare connection to a database that was dropped behind the gateway's back does not hide the name's new one.
+for words in [("drop", "acme/ann"), ("fork", "acme/trial", "acme/ann")]:
+    succeeded(pf(*words, PAGEFOLD_TOKEN=admin))
+assert db("ann").once("SELECT * FROM t") == [("first",)]
 
 # This is where a client goes whose URL for acme/eu/ann lacks its last slash.
 db("eu/ann").http("PUT")

@@ -18,7 +18,7 @@ async function plain() {
       try {
         const room = (await transaction.execute("SELECT taken FROM rooms")).rows[0].taken + 1n;
         await transaction.execute({ sql: "UPDATE rooms SET taken = :room", args: { room } });
-        const booked = await transaction.execute("INSERT INTO bookings(room) VALUES (?)", [room]);
+        const booked = await transaction.execute({ sql: "INSERT INTO bookings(room) VALUES (?)", args: [room] });
         await transaction.commit();
         assert.deepEqual([booked.rowsAffected, booked.lastInsertRowid], [1, room]);
       } finally {
