@@ -1,5 +1,5 @@
-"""A sign-up creates, forks and drops databases with its token, and reads their past. The protocol's lesser requests work, and what
-the gateway leaves out is refused in words.
+"""A sign-up creates, forks and drops databases with its token, and reads their past. The protocol's lesser requests work, and
+what the gateway leaves out is refused in words.
 """
 
 import json
