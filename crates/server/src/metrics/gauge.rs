@@ -96,8 +96,6 @@ impl Counters {
         let spare = rate(self.spare, before.spare).min(used);
         // Unlike the set of cores, this heeds a quota.
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        // Some kernels count stolen time in a process's own.
-        let (worked, stolen) = (busy.max(used + nodes), (stolen - (used + nodes - busy).max(0.0)).max(0.0));
         let usage = Usage {
             link_speed: link_speed.unwrap_or(f32::INFINITY),
             carried: bytes as f32 / (self.read - before.read).as_secs_f32(),
@@ -108,8 +106,9 @@ impl Counters {
             idle: idle + spare,
             running,
             waiting,
+            stolen: 0.0,
         };
-        usage.slowed(worked, stolen)
+        usage.slowed(busy, stolen, (used + nodes - busy).max(0.0))
     }
 
     /// A quota is shared by the processes of one control group.

@@ -113,9 +113,13 @@ impl Heartbeat {
             leads.iter().flat_map(|group| &group.urls).filter_map(|url| url.rsplit("://").next());
         let votes = members.any(|member| host(member) == host(&self.address));
         leads.retain(|group| group.store.leader().map(host) == Some(host(&self.address)));
+        let (headroom, stolen) = {
+            let (assessor, headroom) = &*self.assessment.lock();
+            (*headroom, assessor.stolen())
+        };
         let report = Report {
             rack: self.rack.lock().clone(),
-            headroom: self.assessment.lock().1,
+            headroom,
             load,
             traffic,
             bytes,
@@ -125,6 +129,7 @@ impl Heartbeat {
             follows: Vec::new(),
             relayed,
             votes,
+            stolen,
             core_set: self.core_set.lock().filter(|_| self.groups.upgrade().is_complete(ProtocolVersion::V7)),
         };
         Server {

@@ -61,6 +61,7 @@ impl Round<'_> {
                 Ordering::Less => false,
             };
             is_better
+                && !there.server.has_busy_host()
                 && !there.server.shares_cores_with(here.server)
                 && there.fullness_with(demand, 1.0) <= here.fullness().max(ROOMY)
         };

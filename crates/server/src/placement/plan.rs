@@ -33,6 +33,8 @@ pub enum Reason {
     FullCache,
     FewerWrites,
     Growing,
+    /// Only servers of version 7 report what calls for this, and only once the upgrade is complete.
+    BusyHost,
 }
 
 impl Reason {
@@ -41,9 +43,8 @@ impl Reason {
         use Reason::*;
         match self {
             Shutdown | Overload | Starvation | Outgrown | MakingRoom => true,
-            Operator | BackToAssigned | BackToCell | BesideLeader | FullCache | FewerWrites | Growing => {
-                false
-            }
+            Operator | BackToAssigned | BackToCell | BesideLeader | FullCache | FewerWrites | Growing
+            | BusyHost => false,
         }
     }
 
@@ -62,6 +63,7 @@ impl Reason {
             Self::FullCache => "that server's cache was too small for its databases",
             Self::FewerWrites => "fewer owners cost etcd fewer writes",
             Self::Growing => "that machine was filling up",
+            Self::BusyHost => "that machine's host kept it waiting",
         }
     }
 }
@@ -121,7 +123,8 @@ impl Plan {
             account.strained_for = now - *self.strained_since.get(&account.server.key).unwrap_or(&now);
         }
         let is_relieved = round.relieve_all(self.needs_loan);
-        self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved;
+        let have_escaped = round.leave_busy_hosts();
+        self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved || !have_escaped;
         round.leave_room_for_relayed();
         round.tidy();
         let mut steps = Vec::new();

@@ -94,7 +94,9 @@ impl Sizer {
         }
         (self.pending, self.quiet_until, self.replaced) = (None, now + UNTIL_REPORTED, None);
         if urge == Urge::Other {
-            field.best_to_add(relays).filter(|it| field.can_bear(it) && field.has_room(it))?;
+            field
+                .best_to_add(relays)
+                .filter(|it| field.can_bear(it) && field.has_room(it) && !it.has_busy_host())?;
             self.replaced = Some((field.misfit(relays)?.address.clone(), count));
         }
         Some(Change::Resize(count))
@@ -153,6 +155,7 @@ struct Flaws {
     is_starved: bool,
     is_useless: bool,
     has_failed: bool,
+    has_busy_host: bool,
     /// How many of the owner and the other relays are on its machine.
     shares_machine: usize,
     /// The rack may have lost power, and a server's last report outlasts it.
@@ -215,10 +218,10 @@ impl<'a> Field<'a> {
         Some(Call { urge: Urge::More, count, seconds: if may_move { 12 } else { seconds } })
     }
 
-    /// A relay whose machine is slow, or is taken by other work.
+    /// A relay whose machine is slow, is kept waiting by its host, or is taken by other work.
     fn misfit(&self, relays: &[String]) -> Option<&'a Server> {
         let all = relays.iter().filter_map(|it| self.find(it));
-        all.filter(|it| !self.can_bear(it) || fullness(it) > TOO_FULL)
+        all.filter(|it| !self.can_bear(it) || it.is_robbed() || fullness(it) > TOO_FULL)
             .max_by(|one, other| fullness(one).total_cmp(&fullness(other)))
     }
 
@@ -270,6 +273,7 @@ impl<'a> Field<'a> {
             is_starved: server.is_starved,
             is_useless: !self.can_bear(server),
             has_failed: self.failed.contains(&server.address) || self.dropped.contains(&server.address),
+            has_busy_host: server.has_busy_host(),
             shares_machine: others.iter().filter(|it| host(&it.address) == host(&server.address)).count(),
             is_in_rack_of_failed: self.failed.iter().filter_map(|it| self.find(it)).any(is_in_its_rack),
             is_full: !self.has_room(server),

@@ -91,7 +91,10 @@ impl<'a> Round<'a> {
             };
             for demand in Vec::from_iter(self.settled_on(from, UNTIL_MEASURED).filter(is_in_the_way)) {
                 let to = self.taker_for(demand, from, 1.0, ROOMY).filter(|_| self.has_budget(from));
-                if let Some(to) = to.filter(|to| !self.accounts[*to].server.shares_cores_with(here)) {
+                if let Some(to) = to.filter(|to| {
+                    !self.accounts[*to].server.shares_cores_with(here)
+                        && !self.accounts[*to].server.is_robbed()
+                }) {
                     self.order(demand, from, to, 1.0, Reason::MakingRoom);
                 }
             }
@@ -147,6 +150,7 @@ impl<'a> Round<'a> {
                     && spent > 0.0
                     && headroom.cores == present.cores
                     && !account.server.shares_cores_with(here.server)
+                    && !account.server.has_busy_host()
                     && !account.server.report.votes;
                 return is_worth_a_try.then(|| (at, BRIMFUL + account.fullness()));
             }
@@ -175,5 +179,7 @@ pub fn cost(account: &Account<'_>, demand: &Demand, growth: f32) -> f32 {
         (account.has_notable() && demand.cores >= NOTABLE * account.server.cores(), HAS_RIVAL),
         (!account.has_cache_for(demand), LACKS_CACHE),
     ];
-    account.fullness_with(demand, growth) + circumstances.iter().filter(|it| it.0).map(|it| it.1).sum::<f32>()
+    account.fullness_with(demand, growth)
+        + account.server.report.stolen
+        + circumstances.iter().filter(|it| it.0).map(|it| it.1).sum::<f32>()
 }

@@ -7,6 +7,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::relaying::is_candidate;
 
+/// From the first of these parts of stolen time a server is given no work that can go elsewhere. From the second, its work leaves.
+const SHUNNED_FROM: f32 = 0.3;
+const ROBBED_FROM: f32 = 0.45;
+
 /// Names a server in few bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerKey {
@@ -61,6 +65,9 @@ pub struct Report {
     /// As in [`Usage`](super::Usage), if it is known.
     #[serde(skip)]
     pub core_set: Option<u64>,
+    /// As in [`Assessor::stolen`](super::Assessor::stolen).
+    #[serde(skip)]
+    pub stolen: f32,
 }
 
 /// What one database takes of a relay.
@@ -150,6 +157,16 @@ impl Server {
     /// What it may be lost along with: its rack, or else its machine.
     pub fn fault_domain(&self) -> &str {
         self.report.rack.as_deref().unwrap_or(host(&self.address))
+    }
+
+    /// Whether its host has lately kept it waiting so much that its requests are slow.
+    pub fn is_robbed(&self) -> bool {
+        self.report.stolen >= ROBBED_FROM
+    }
+
+    /// Whether it is, or may soon be again.
+    pub fn has_busy_host(&self) -> bool {
+        self.report.stolen >= SHUNNED_FROM
     }
 
     /// Whether both draw on the same cores, so that neither can relieve the other.

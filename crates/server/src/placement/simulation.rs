@@ -27,6 +27,7 @@ const RATE: f32 = 80_000.0;
 const SECONDS_A_TRANSACTION: f32 = 250e-6;
 /// The same with the network: on an owner without relays, on one with them, on the relay that it goes through, and on each other.
 const CHARGED: [f32; 4] = [475e-6, 108e-6, 380e-6, 6e-6];
+const MOST_STOLEN: f32 = 0.4;
 const UNSEEN: f32 = 0.4;
 const WARM_UP_SECONDS: u32 = 3;
 const MOVE_SECONDS: u32 = 4;
@@ -174,8 +175,8 @@ impl Fleet {
         };
         let offered: f32 =
             machine.databases.iter().map(rate).chain(machine.relayed.iter().map(|it| it.1)).sum();
-        if self.shape.is_noisy && self.rng.u8(..15) == 0 {
-            machine.stolen = 0.4 * self.rng.f32().powi(2);
+        if self.shape.is_noisy && machine.stolen <= MOST_STOLEN && self.rng.u8(..15) == 0 {
+            machine.stolen = MOST_STOLEN * self.rng.f32().powi(2);
         }
         let (slowness, kept) = ((0.9 + 0.2 * self.rng.f32()) / machine.speed, 1.0 - machine.stolen);
         let owning = machine.databases.iter().map(|it| rate(it) * cost(it));
@@ -193,7 +194,7 @@ impl Fleet {
             waiting: (busy.min(1.0) - used / machine.cores / kept).max(0.0) * busy.min(1.0),
             ..Usage::IDLE
         };
-        let usage = usage.slowed(worked, worked / kept - worked);
+        let usage = usage.slowed(worked, worked / kept - worked, 0.0);
         let headroom = machine.assessor.assess(usage, usage.used, 0.0, false);
         machine.easy_seconds =
             if machine.assessor.is_at_ease() { machine.easy_seconds.saturating_add(1) } else { 0 };
@@ -211,7 +212,7 @@ impl Fleet {
         let has_news = headroom.strain > Strain::Calm || report.headroom.unwrap().strain > Strain::Calm;
         if has_news || (self.now as usize + number).is_multiple_of(3) {
             machine.databases.sort_by(|one, other| other.demand.cores.total_cmp(&one.demand.cores));
-            report.headroom = Some(headroom);
+            (report.headroom, report.stolen) = (Some(headroom), machine.assessor.stolen());
             let relayed = |&(id, _, cores): &_| Relayed { id, cores: cores * measured, traffic: 0.0 };
             report.relayed = machine.relayed.iter().map(relayed).collect();
             let owning = machine.databases.iter().map(|it| it.demand.cores);
@@ -533,6 +534,32 @@ fn a_load_that_arrives_at_once_settles_in_small_cells_of_noisy_machines() {
             owner.databases.iter().filter(|it| it.demand.id.0 > 0).map(|it| it.demand.cores).sum();
         assert!(!owner.seen.report.votes && others < 0.05 * owner.cores, "{others} cores");
         assert!(fleet.relays().all(|it| !it.seen.report.votes));
+    }
+}
+
+/// On real machines, a fifth lost about half of their time for minutes on end.
+#[test]
+fn databases_leave_machines_with_busy_hosts_unless_all_have_such() {
+    let mut fleet = Fleet::new(NOISY, 1);
+    (0..60).for_each(|_| _ = fleet.step());
+    for (spell, one_in) in [(0, 5), (1, 5), (0, 1)] {
+        let is_robbed = |number: usize| number % one_in == spell;
+        for (number, machine) in fleet.machines.iter_mut().enumerate() {
+            machine.stolen = if is_robbed(number) { 0.5 + 0.1 * fleet.rng.f32() } else { 0.1 };
+        }
+        let (began, mut parts) = (fleet.now, Vec::new());
+        for _ in 0..60 {
+            fleet.step();
+            let robbed = fleet.machines.iter().enumerate().filter(|(number, _)| is_robbed(*number));
+            let owned =
+                robbed.flat_map(|(_, it)| &it.databases).map(|it| fleet.rates[it.demand.id.0 as usize]);
+            parts.push(100.0 * owned.sum::<f32>() / RATE);
+        }
+        let moves = Vec::from_iter(fleet.moves.iter().filter(|it| it.0 > began && it.1 == Reason::BusyHost));
+        let (each_10_s, last) =
+            (Vec::from_iter(parts.iter().step_by(10)), moves.last().map(|it| it.0 - began));
+        println!("one in {one_in}: {each_10_s:.1?}% there; {} moves, the last after {last:?} s", moves.len());
+        assert!(if one_in == 1 { last < Some(30) } else { parts[40] < 1.0 });
     }
 }
 

@@ -217,7 +217,7 @@ fn a_relay_that_has_failed_is_not_replaced_from_its_own_rack() {
 
 #[test]
 fn stolen_time_makes_a_database_dearer_and_its_machine_no_smaller() {
-    let usage = Usage { cores: 2.0, used: 0.9, idle: 0.5, ..Usage::IDLE }.slowed(0.9, 0.6);
+    let usage = Usage { cores: 2.0, used: 0.9, idle: 0.5, ..Usage::IDLE }.slowed(0.9, 0.6, 0.0);
     let supply = Assessor::default().assess(usage, usage.used, 0.0, false).supply;
     assert!((supply - 2.0).abs() < 0.01 && (usage.used - 1.5).abs() < 0.01);
 }

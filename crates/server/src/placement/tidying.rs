@@ -55,6 +55,7 @@ impl Round<'_> {
             && !self.is_relayed(demand);
         self.takers(from).filter(move |(_, it)| {
             may_leave
+                && !it.server.has_busy_host()
                 && it.fullness_with(demand, 1.0) <= ROOMY
                 && !it.server.report.relayed.iter().any(|it| it.cores >= NOTABLE)
                 && demand.cores.max(demand.peak)

@@ -41,6 +41,7 @@ struct Relaying {
     relayed: Vec<Relayed>,
     votes: bool,
     core_set: Option<u64>,
+    stolen: f32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,10 +85,10 @@ impl From<Member> for StoredMember {
         Member { address, load, is_starved, databases, reported, version, report, keyring }: Member,
     ) -> Self {
         let mut report = Arc::unwrap_or_clone(report);
-        let (relayed, Report { votes, core_set, .. }) = (std::mem::take(&mut report.relayed), &report);
+        let (relayed, &Report { votes, core_set, stolen, .. }) =
+            (std::mem::take(&mut report.relayed), &report);
         let may_relay = core_set.is_some() || !relayed.is_empty();
-        let relaying =
-            Relaying { has_keyring: keyring.is_some(), relayed, votes: *votes, core_set: *core_set };
+        let relaying = Relaying { has_keyring: keyring.is_some(), relayed, votes, core_set, stolen };
         Self {
             address,
             load: if is_starved { STARVED_LOAD } else { load },
@@ -128,14 +129,14 @@ impl From<StoredMember> for Member {
         let older = Load { load: if is_starved { 0 } else { load }, is_starved, report: Report::default() };
         let (Load { load, is_starved, mut report }, version) =
             (since_version_5.or(older), version.or(ProtocolVersion::V2));
-        let Relaying { has_keyring, relayed, votes, core_set } =
+        let Relaying { has_keyring, relayed, votes, core_set, stolen } =
             since_version_7.or(Relaying { has_keyring: true, ..Relaying::default() });
         let keyring = if let (Trailing::Present(keyring), true) = (keyring, has_keyring) {
             Some(keyring)
         } else {
             None
         };
-        (report.relayed, report.votes, report.core_set) = (relayed, votes, core_set);
+        report = Report { relayed, votes, core_set, stolen, ..report };
         Self { address, load, is_starved, databases, reported, version, report: report.into(), keyring }
     }
 }
@@ -160,6 +161,7 @@ mod tests {
                     relayed: relayed.clone(),
                     votes: true,
                     core_set: Some(8),
+                    stolen: 0.5,
                     ..Report::default()
                 }
                 .into(),
