@@ -134,11 +134,10 @@ impl RowAdvice {
         if std::mem::replace(&mut self.has_taught, true) || root == PageNo::FIRST {
             return;
         }
-        let needed_pages =
-            is_paged || rows.has_ordinary_reads() && rows.ranges().iter().all(|(_, it)| it.tree.root != root);
-        // One that has lost as rows may yet have come to a statement that needs pages.
-        if let Some(kind) = self.kind.filter(|_| needed_pages) {
-            session.prediction(kind, |it| it.learn_outcome(true));
+        if let Some(kind) = self.kind {
+            let needed_pages = is_paged
+                || rows.has_ordinary_reads() && rows.ranges().iter().all(|(_, it)| it.tree.root != root);
+            session.prediction(kind, |it| it.learn_outcome(needed_pages));
         }
         for (statement, _) in rows.ranges().iter().filter(|(_, range)| range.tree.root == root) {
             session.prediction(*statement, |prediction| prediction.tree(root).lost());

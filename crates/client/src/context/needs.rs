@@ -269,9 +269,8 @@ impl StatementAdvisor<'_, '_, '_> {
     fn is_worth_a_request(&mut self, read: &Read) -> bool {
         let is_crowded = self.is_crowded(read.tree.root);
         let tree = self.prediction(|prediction| *prediction.tree(read.tree.root));
-        // The first request is also the one for a permit. Where a whole tree is locked, its holder may be long in committing.
-        let is_locked_whole = || self.context.advice.turn.escalated().contains(&read.tree.root);
-        if self.is_cautious(tree) || is_crowded && (!self.planner.rows().has_begun() || is_locked_whole()) {
+        // The first request is also the one for a permit.
+        if self.is_cautious(tree) || is_crowded && !self.planner.rows().has_begun() {
             return true;
         }
         let Some(recent) = self.context.advice.turn.recent() else { return false };

@@ -18,7 +18,6 @@ mod intake;
 mod large_writers;
 mod lock_table;
 mod page_locks;
-mod paged_trees;
 mod passing;
 mod piggybacks;
 mod protection;
@@ -52,7 +51,6 @@ use self::exclusive_budget::ExclusiveBudget;
 use self::intake::Intake;
 pub use self::lock_table::Lock;
 use self::lock_table::{LockTable, Resource};
-use self::paged_trees::PagedTrees;
 use self::piggybacks::Piggybacks;
 use self::protection::Protected;
 pub use self::random::Interference;
@@ -124,7 +122,6 @@ pub struct Scheduler {
     /// Interior pages in which a commit that is not yet durable has changed an entry.
     dirty_interior_pages: Vec<(Version, PageNo)>,
     trees: Trees,
-    paged_trees: PagedTrees,
     contention: Contention,
     /// The last transaction that began as one that may yet write, and when.
     last_prospect: Option<(WriterId, Instant)>,
@@ -238,7 +235,6 @@ impl Scheduler {
                 .filter(|(_, w)| w.is_crowded(self.writers.len()))
                 .map(|(class, _)| class.root())
                 .chain(self.trees.with_costly_reads())
-                .chain(self.paged_trees.roots())
                 .chain(self.contention.expects_schema_change(now).then_some(PageNo::FIRST))
                 .collect(),
             escalated_locks: self.escalated_locks(),
@@ -249,8 +245,7 @@ impl Scheduler {
 
     /// The interior pages that a writer should lock before it reads them.
     pub fn escalated_locks(&self) -> Vec<PageNo> {
-        let dirty = self.dirty_interior_pages.iter().map(|(_, page)| *page);
-        self.escalated_locks.pages().chain(dirty).chain(self.paged_trees.roots()).collect()
+        self.escalated_locks.pages().chain(self.dirty_interior_pages.iter().map(|(_, page)| *page)).collect()
     }
 
     /// A writer shows that it is still at work.

@@ -42,7 +42,6 @@ impl Scheduler {
         let Route { page, tree, .. } = route;
         let is_queued = self.is_queued(id);
         let is_worth_holding = match is_leaf {
-            _ if self.paged_trees.contains(page) => true,
             true => losses > 0 || self.trees.is_written(tree),
             false => self.escalated_locks.contains(page),
         };

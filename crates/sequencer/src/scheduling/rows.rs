@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{Counter, LockMode};
 
-use super::lock_table::{Lock, Mode, Resource};
+use super::lock_table::{Lock, Resource};
 
 use super::tuning::rows::{
     DURATION_MEMORY, LATEST_SENIORITY, LEAST_SENIORITY, MOST_SENIORITY, SENIORITY, WAITS_BEFORE_SENIORITY,
@@ -29,10 +29,6 @@ impl Scheduler {
         let is_new = !self.is_queued(id);
         if is_new {
             locks.retain_mut(|lock| self.choose_mode(id, lock, now));
-            let is_for_write = |lock: &&Lock| matches!(lock, Lock::Range(it) if it.mode > LockMode::Shared);
-            let roots = locks.iter().filter(is_for_write).filter_map(Lock::tree);
-            let paged = Vec::from_iter(roots.filter(|root| self.paged_trees.contains(*root)));
-            locks.extend(paged.into_iter().map(|root| Lock::Tree(root, Mode::Exclusive)));
         }
         let is_in_line = self.allocations.tables_of(id).next().is_some();
         let ordered = locks
@@ -75,7 +71,6 @@ impl Scheduler {
         let Lock::Range(lock) = lock else { return true };
         let root = lock.root();
         match lock.mode {
-            LockMode::Speculative if self.paged_trees.contains(root) => {}
             LockMode::Speculative => return self.trees.lately_changed(root, now).intersects(lock.columns),
             LockMode::Shared if self.trees.note_shared_lock(root) => lock.mode = LockMode::Speculative,
             LockMode::Exclusive
@@ -152,7 +147,6 @@ impl Scheduler {
         now: Instant,
     ) {
         self.locks.grant(id, keys);
-        self.paged_trees.committed(self.locks.trees_of(id), keys.is_empty());
         for key in keys {
             if let Lock::Range(key) = key {
                 self.trees.changed(key.root(), key.columns, now);

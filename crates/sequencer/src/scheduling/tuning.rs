@@ -198,8 +198,6 @@ pub mod tree_locks {
     /// They are on the trees in which one of this many of its last attempts has asked for a leaf.
     pub const TREE_MEMORY: u32 = 64;
     pub const MOST_TREES: usize = 64;
-    /// A lock on rows takes their tree, once so many holders of such locks in a row have committed pages.
-    pub const COMMITS_AS_PAGES: u8 = 2;
 }
 
 /// Page locks.

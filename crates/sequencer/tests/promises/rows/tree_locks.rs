@@ -112,22 +112,3 @@ fn two_whose_commits_found_no_room_do_not_yield_to_each_other_for_ever() {
     let mut steps = 0..100;
     assert!(db.sequencer.poll_while(&db.past, db.now, || steps.next().is_some(), |_| true).is_some());
 }
-
-#[test]
-fn a_lock_on_rows_waits_for_a_page_while_the_holders_of_such_locks_commit_pages() {
-    for (is_last_of_pages, outcome) in [(true, Waiting), (false, Granted)] {
-        let mut db = Database::with(1..=3);
-        for is_of_pages in [true, true, is_last_of_pages] {
-            assert_eq!(db.lock(1, 1..=1, LockMode::Exclusive), Granted);
-            let saved = if is_of_pages { db.commit_pages(1, 1) } else { db.commit(1, db.increment(1)) };
-            assert_eq!(saved, Committed);
-            db.flush();
-        }
-        assert_eq!(db.advisory_lock(2, COUNTS), Granted);
-        assert_eq!(db.lock(3, 1..=1, LockMode::Exclusive), outcome);
-        assert_eq!(db.commit_pages(2, 1), Committed);
-        assert_eq!(db.outcome(3), outcome);
-        db.flush();
-        assert_eq!(db.outcome(3), Granted);
-    }
-}
