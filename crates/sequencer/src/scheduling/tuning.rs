@@ -121,8 +121,10 @@ pub mod ids {
     /// A new process can only guess how many children it will add, and all behind it lose if that is wrong.
     pub const PROVING_COMMITS: u64 = 6;
     pub const CROWD: usize = 3;
-    /// How many may hold a table's ids at first.
-    pub const FIRST_WINDOW: usize = 32;
+    /// How many may hold a table's ids at first. Were all of a site's workers let in, none would be left to fill a vacancy.
+    pub const FIRST_WINDOW: usize = 4;
+    /// However short its line, a window grows to this. A new table can afford to drop as many holders.
+    pub const USUAL_WINDOW: usize = 32;
     /// A window stops growing at this many times the length of its line.
     pub const WINDOW_HEADROOM: usize = 4;
     /// It shrinks if so many holders right behind a commit are waiting for a lock, or for another table's ids.
