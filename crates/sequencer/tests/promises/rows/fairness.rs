@@ -128,7 +128,7 @@ fn one_that_has_waited_long_for_a_row_goes_ahead_of_newcomers_in_its_next_line()
 #[test]
 fn a_line_for_ids_is_shortened_once_it_holds_up_a_long_line_for_a_row() {
     for (wait, holders) in [(STEP, 30), (Duration::from_secs(1), 16)] {
-        let mut db = Database::with(1..=34);
+        let mut db = Database::with_wide_window(1..=34);
         let take_id =
             |db: &mut Database, writer| db.allocation(writer, ORDERS, AllocationKind::InOrder, Some(1));
         (1..=4).for_each(|writer| _ = db.lock(writer, 1..=1, LockMode::Exclusive));

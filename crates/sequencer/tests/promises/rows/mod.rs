@@ -105,6 +105,17 @@ impl Database {
         this
     }
 
+    /// The same, after enough commits for 32 writers to hold ids of the orders. Those have used none.
+    fn with_wide_window(writers: RangeInclusive<Writer>) -> Self {
+        let mut this = Self::with(writers);
+        for _ in 0..28 {
+            assert_eq!(this.allocation(0, ORDERS, AllocationKind::InOrder, None), After(0));
+            assert_eq!(this.commit(0, this.increment(1)), Committed);
+            this.flush();
+        }
+        this
+    }
+
     fn saved(&self) -> Version {
         self.sequencer.validator().saved()
     }
