@@ -224,6 +224,10 @@ impl Decider for Client {
         self.uplink.tell(&Up::Lose(self.number, caller.handle, reason));
     }
 
+    fn is_far(&self) -> bool {
+        true
+    }
+
     fn note_answer(&self, answer: &transaction::Answer) {
         use transaction::Answer::{Acquired, BegunWriting};
         if let BegunWriting { pages, grant, .. } | Acquired { pages, grant, .. } = answer

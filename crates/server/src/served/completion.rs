@@ -49,6 +49,11 @@ pub trait Decider: Send + Sync + 'static {
     /// Passes on the locks of a writer whose reads have turned out to be stale.
     fn lose(&self, caller: Caller, reason: AbortReason);
 
+    /// Whether it takes a round trip to ask it for a lock.
+    fn is_far(&self) -> bool {
+        false
+    }
+
     /// Sees the answer to a writer's statement, whose pages its commit will need.
     fn note_answer(&self, _: &Answer) {}
 }

@@ -2,14 +2,18 @@
 //!
 //! Most steps only want pages, and would otherwise queue behind the commits that are being judged. The sequencer still hears of
 //! each, by a [`Passage`] that nobody waits for. journal/commit-pipeline.md has the measurements.
+//!
+//! A writer that needs pages asks for locks too, since they cost it nothing at an owner. At a relay they cost a trip. So a relay
+//! leaves out those that the writer would not have asked for, had it had the pages. Locks are only advice.
 
 use std::sync::Arc;
 
+use pagefold_format::tree::{self, Direction, WorkBudget};
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Commit, Versions};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::passage::{OpenEntry, Passage};
-use pagefold_protocol::rows::{Acquire, GrantedLocks, Needs};
+use pagefold_protocol::rows::{Acquire, GrantedLocks, MOST_NEEDS, Need, Needs};
 use pagefold_protocol::transaction::WriterHints;
 
 use super::{Asker, Decider, Decision, Served};
@@ -39,9 +43,10 @@ impl Served {
         if self.reader.authority().confirm().is_err() {
             return Some((turn, reply));
         }
+        let is_spared = |need: &Need| decider.is_far() && is_quiet(need, entry, versions, head.version);
         let (passage, seen, lookups, decision) = match turn {
             Turn::BeginWithRows { seen, writer_hints, lookups, needs }
-                if seen <= head.version && is_plain(writer_hints) && wants_only_pages(&needs) =>
+                if seen <= head.version && is_plain(writer_hints) && wants_only_pages(&needs, is_spared) =>
             {
                 let (lock_hints, validation_mode) =
                     (Some(entry.lock_hints.clone()), Some(entry.validation_mode));
@@ -49,7 +54,9 @@ impl Served {
                 (Passage::Begin, Some(seen), lookups, decision)
             }
             Turn::Acquire(acquire)
-                if is_unscheduled(&acquire, entry) && can_move(&acquire, versions, &head) =>
+                if is_unscheduled(&acquire, entry)
+                    && wants_only_pages(&acquire.needs, is_spared)
+                    && can_move(&acquire, versions, &head) =>
             {
                 let (passage, seen) = (Passage::Statement(class_of(&acquire)), acquire.seen);
                 let decision = Decision::LaterStatement { acquire, newest: Some(snapshot_of(&head)), grant };
@@ -73,8 +80,22 @@ fn is_plain(WriterHints { alone, tentative, losses }: WriterHints) -> bool {
     !alone && !tentative && losses == 0
 }
 
-fn wants_only_pages(needs: &Needs) -> bool {
-    needs.ids.is_empty() && needs.keys.iter().all(|need| need.lock.is_none())
+fn wants_only_pages(needs: &Needs, is_spared: impl Fn(&Need) -> bool) -> bool {
+    needs.ids.is_empty()
+        && needs.keys.iter().take(MOST_NEEDS).all(|need| need.lock.is_none() || is_spared(need))
+}
+
+/// Whether a range starts in a leaf that nobody has written for a while, in a tree whose rows seldom cost an attempt.
+fn is_quiet(Need { tree, range, .. }: &Need, entry: &OpenEntry, versions: &Versions, head: Version) -> bool {
+    let mut leaf_written = head;
+    let read = |page| {
+        let stored = versions.cached(page, head).flatten().ok_or(tree::Error::Missing(page))?;
+        leaf_written = stored.written;
+        Ok(stored.page)
+    };
+    let is_found = !entry.lock_hints.crowded.contains(&tree.root)
+        && tree.scan(&range.low, Direction::Forward, &mut WorkBudget::TRANSACTION.on(read)).is_ok();
+    is_found && leaf_written <= entry.lock_hints.recent
 }
 
 /// The first tree that a transaction has read or changed, or is about to.
@@ -83,11 +104,10 @@ fn class_of(Acquire { ranges, changed, needs, .. }: &Acquire) -> Option<PageNo> 
     ranges.iter().map(|it| it.tree.root).chain(later).next()
 }
 
-/// Whether the sequencer would neither give a statement anything nor make it wait.
+/// Whether the sequencer would neither give a statement anything unasked nor make it wait.
 fn is_unscheduled(acquire: &Acquire, entry: &OpenEntry) -> bool {
     let is_first = acquire.ranges.is_empty() && acquire.changed.is_empty();
     acquire.losses == 0
-        && wants_only_pages(&acquire.needs)
         && !(is_first && class_of(acquire).is_some_and(|class| entry.limited.contains(&class)))
         && !acquire.ranges.iter().any(|it| entry.costly.contains(&it.tree.root))
 }
