@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use pagefold_format::Version;
-use pagefold_history::{Archive, Error, Follower, Pushed};
+use pagefold_format::{PageNo, Version};
+use pagefold_history::{Archive, Error, Follower, Preload, Preloaded, Pushed};
 
 use crate::world::{DAY, Database, World};
 
@@ -88,4 +88,19 @@ async fn a_head_from_the_store_is_not_level_until_its_owner_has_pushed_it() {
     assert!(!pushed.is_level());
     pushed.append(&db.logged[0], |_, _| panic!("it has that record")).await.unwrap();
     assert!(pushed.is_level());
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_that_come_in_bulk_after_a_preload_are_preloaded_too() {
+    let mut world = World::new();
+    world.options.cache_bytes = 64 << 20;
+    let (mut db, mut preload) = (world.create(0).await, Preload::default());
+    db.load(600).await;
+    for _ in 0..2 {
+        let versions = db.history.versions().clone();
+        while preload.step(&versions).await.unwrap() == Preloaded::Part {}
+        assert!((1..=600).all(|page| versions.cached(PageNo(page), db.head().version).is_some()));
+        db.edit_in_bulk(1..=600).await;
+        assert!(versions.cached(PageNo(2), db.head().version).is_none());
+    }
 }

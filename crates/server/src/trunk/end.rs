@@ -194,6 +194,7 @@ impl OwnerEnd {
         if self.entry.owner.is_stopped() {
             return self.trunk.end(Refusal::NotOwner);
         }
+        self.entry.owner.trunks.warmth.preload(self.entry.owner.history().versions());
         let has_ended = |_: &ClientNo, Client { session, .. }: &mut Client| {
             session.authorization.grant(&self.node.tenants).is_err()
                 && !(session.authorization.grant_in_overtime().is_some() && session.has_reservation())
