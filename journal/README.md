@@ -148,6 +148,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Relays: one database on many small machines](relays.md)
 - [A relay's end of the trunk](relays-end.md)
 - [Folds and merges as jobs for a relay](relay-jobs.md)
+- [The speed of the relayed path](relays-speed.md)
 - [Placing relays, and leading clients to them](placing-relays.md)
 - [A purge succeeds only on what it knows](purges-that-know.md)
 - [Reading without owning](reading-without-owning.md)

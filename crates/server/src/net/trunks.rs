@@ -118,6 +118,7 @@ impl Wire {
         let Some(mut end) = OwnerEnd::attach(node, admission_queue, security, attach, wire) else {
             return Ok(());
         };
+        end.cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (trunk, mut seconds, mut silent_for) = (end.trunk().clone(), interval(Duration::from_secs(1)), 0);
         // Counting ticks spares the relay when it is this server that stalls.
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);

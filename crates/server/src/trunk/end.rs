@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::Duration;
 
 use pagefold_format::DatabaseId;
 use pagefold_history::Commit;
@@ -11,6 +10,7 @@ use pagefold_protocol::frame::{self, Frame};
 use pagefold_protocol::trunk::{Ask, Attachment, ClientNo, Down, Precheck, Up, Vouch};
 use pagefold_protocol::{ProtocolVersion, Refusal, Request};
 
+use super::gap::gap;
 use super::{RelayedClient, Trunk};
 use crate::access::authorization::Security;
 use crate::access::caller::Caller;
@@ -22,9 +22,6 @@ use crate::request::expiry;
 use crate::request::reply::{Peer, Reply};
 use crate::served::Decider;
 
-/// The least time between two batches, from all of an owner's relays together. Each costs it a read and a write.
-const BATCH_EVERY: Duration = Duration::from_micros(500);
-
 /// One relay, as its owner knows it. Dropping it ends the trunk, and tells the owner that the relay's clients have gone.
 pub struct OwnerEnd {
     node: Arc<Node>,
@@ -35,6 +32,8 @@ pub struct OwnerEnd {
     clients: BTreeMap<ClientNo, Client>,
     /// The sequence number of the last manifest that it was sent.
     manifest: Option<u64>,
+    /// How many this server has. It is one in a simulation, which must replay anywhere.
+    pub cores: usize,
 }
 
 struct Client {
@@ -75,7 +74,16 @@ impl OwnerEnd {
                 trunk.flush();
                 entry.owner.trunks.warmth.preload(entry.owner.history().versions());
                 let (node, clients) = (node.clone(), BTreeMap::new());
-                Some(Self { node, admission_queue, security, entry, trunk, clients, manifest: None })
+                Some(Self {
+                    node,
+                    admission_queue,
+                    security,
+                    entry,
+                    trunk,
+                    clients,
+                    manifest: None,
+                    cores: 1,
+                })
             }
             Err(why) => {
                 wire.send(&frame::encode(frame::ONE_WAY, &Down::Detached(why)).expect("it fits in a frame"));
@@ -173,7 +181,7 @@ impl OwnerEnd {
         let head = head.inspect_err(|refusal| owner.heed(refusal))?;
         Ok(Vouch {
             head,
-            gap: BATCH_EVERY * owner.trunks.count() as u32,
+            gap: gap(owner.trunks.count(), self.cores),
             stopwatch: expiry::reading(),
             entry: owner.open_entry(),
             wants_pages: owner.trunks.warmth.wants_pages(),
