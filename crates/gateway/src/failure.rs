@@ -58,7 +58,8 @@ impl Kind {
 
     fn status_and_code(self) -> (StatusCode, &'static str) {
         match self {
-            Self::Unknown => (StatusCode::BAD_GATEWAY, "SQLITE_IOERR_FSYNC"),
+            // Not 502 or 504, on which proxies and libraries repeat a request.
+            Self::Unknown => (StatusCode::INTERNAL_SERVER_ERROR, "SQLITE_IOERR_FSYNC"),
             Self::Busy => (StatusCode::SERVICE_UNAVAILABLE, "SQLITE_BUSY"),
             Self::Sqlite(_) => (StatusCode::INTERNAL_SERVER_ERROR, "SQLITE_"),
             Self::Invalid => (StatusCode::BAD_REQUEST, "INVALID"),
