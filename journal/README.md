@@ -37,6 +37,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Failing over in under a second](failover.md)
 - [The fault check: what it is built on, and what it found](fault-check.md)
 - [SQLite's file format, once](file-format.md)
+- [The gateway: many tokens in one process](gateway.md)
 - [First attempts, and round trips that bring nothing](first-attempts.md)
 - [What a transaction costs in the fleet](fleet-cost.md)
 - [Runs on separate machines](fleet-runs.md)

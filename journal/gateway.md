@@ -1,0 +1,46 @@
+# The gateway: many tokens in one process
+
+Serverless code, pure Go and musl can't load the extension. `pagefold gateway` runs their SQL for them, in libSQL's protocol, because that has clients for
+Drizzle and Prisma. The hard part is that one process holds many tenants' SQLite connections, and is between a caller and the news of its commit.
+
+## What is kept apart, and how
+
+| what | choice | passed over |
+| --- | --- | --- |
+| pages and links | A client for each token, which the extension gives for `token=`. The URI always has one, if only an empty one, or the environment's would be used. | One cache for a tenant's tokens would save memory, and need a proof that a revoked token can't read it. |
+| memory | SQLite's allocator is wrapped, and charges the tenant for whom the thread works. | `hard_heap_limit` is for the process, so one sort would fail everybody's statements. |
+| connections | One is used again only by its token, and only if each statement began with one of thirteen words, and none failed but for a constraint. | Asking the authorizer which statements leave state. It can't tell a caller's `query_only` from the extension's, and cached statements don't come to it. |
+| `changes()` and `total_changes()` | They are replaced, since SQLite can't reset them. The same undoes an attempt that has lost. | A new connection after each write, which would read the schema and prepare each time. |
+| time | Another thread interrupts. | A progress handler has the connection validated by pages. With the authorizer alone, 90 of 90 commits of bookings went as rows. |
+| create, fork, drop | A child runs the command with the caller's token. | Moving them into a library. They take their client from the environment, and read a tenant's whole file. |
+
+**One call of a function can't be interrupted.** `ltrim` of two 60 KB texts took 11 s under a limit of 3, and its time grows with the square. The console has a process for each query for that reason, which 20,000 reads a
+second rule out. A process for each tenant would cure it, at one more hop, and is untried. So is a rewrite of the five or six quadratic functions, which must match SQLite's to the byte. A thread's
+priority can be lowered, but not raised again without privilege. For now the caller is answered, the tenant's share of streams bounds the harm, and the manual says so.
+
+## Never a false "nothing was saved"
+
+- The extension counts each thread's commits that are or may be saved. A statement that fails after such a one is called unknown whatever its code, and a batch is repeated only if there was none.
+- **An answer that grows too large can't simply be dropped.** Resetting an `INSERT … RETURNING` commits it. The statement is interrupted and stepped once more.
+- **A stream that a limit has ended still gets a baton.** The specification says to give none, but `@libsql/client` then opens a new stream unasked, and would save the rest of its transaction statement by statement.
+- Only the part of a batch from `BEGIN` to `COMMIT` is repeated, since that client's `migrate` puts pragmas round it. An overloaded or stuck database ends the repeats.
+
+## The protocol
+
+The crate `libsql-hrana` did not serve. Its text must be UTF-8, and an infinity becomes `null`. Bytes that are not UTF-8 could have become a blob, which changes the type, or U+FFFD, which loses them.
+Lone surrogates go through JavaScript's and Python's JSON unchanged, both ways.
+
+`@libsql/client` refuses a query in its URL and decodes `%2F`. So a name may have plain slashes, and the past is `NAME@version=N`. Without a last slash it drops the name's last part, and `tenants/ann` and `tenants/bob` both lead to
+`tenants`. That is why a missing database is made only by a `CREATE`, and not if names exist under it.
+
+PyPI's `libsql-client` and `django-libsql-backend` speak only version 1 over HTTP, so the tests use `turso-serverless`. That splits a cursor at U+2028 too, which is therefore escaped.
+
+## Wrong at first
+
+- A spare connection outlived a drop by the command, and told the name's new database's first caller that there was none. A first request that meets that, and has saved nothing, now starts again on a new connection.
+- A request of 20 MB got a broken pipe and not its refusal. The rest of a refused body is now read and thrown away.
+
+## Checks
+
+`tests/scenarios/gateway/quayline_through_kills.py` replays every answer on a local SQLite. With `KILLS=100` it had 5,619 confirmed, 813 refused and 175 unknown transactions, and no answer differed. Its owner is one server that
+restarts, and not a cluster that fails over. A build without the reset of the counters, the interruption of a large answer and the unknown outcome failed three of the scripts.
