@@ -95,7 +95,7 @@ pub enum Command {
     Queries(queries::Args),
     Console(console::Args),
     Token(token::Args),
-    Bench(Box<bench::Args>),
+    Bench(bench::Args),
     Completions(completions::Args),
 }
 
@@ -149,7 +149,7 @@ impl Command {
             Self::Queries(args) => queries::run(args),
             Self::Console(args) => console::run(args),
             Self::Token(args) => token::run(args),
-            Self::Bench(args) => bench::run(*args),
+            Self::Bench(args) => bench::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

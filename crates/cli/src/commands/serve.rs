@@ -1,4 +1,4 @@
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use pagefold_server::{
     CommitStores, Config, DiskCache, Examiner, Options, Places, Presents, RelayCount, Server,
 };
 use pagefold_store::{Cells, Embedded, Etcd, Objects, files, space};
+pub use pagefold_terminal::resolve;
 
 use super::machine_metrics;
 use super::status::of_health;
@@ -124,11 +125,6 @@ fn turn_lease(text: &str) -> anyhow::Result<Duration> {
         |lease: &Duration| lease.is_zero() || (shortest..=Duration::from_secs(60)).contains(lease);
     let lease = humantime::parse_duration(text).ok().filter(is_usable);
     lease.with_context(|| format!("write 0, or a time from {shortest:?} to a minute, such as 200ms"))
-}
-
-pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
-    let resolved = address.to_socket_addrs().ok().and_then(|mut all| all.next());
-    resolved.context("write a host and a port, such as 127.0.0.1:7433")
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

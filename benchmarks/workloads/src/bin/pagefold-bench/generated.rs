@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::jobs::{positive, seconds};
 use super::place::{Place, Site};
-use crate::output::{Format, complain, print};
+use pagefold_terminal::output::{Format, complain, print};
 
 /// Run random schemas and mixes of transactions, and report any that collapses, starves a writer or aborts too often
 ///

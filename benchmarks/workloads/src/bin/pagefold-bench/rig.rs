@@ -1,4 +1,4 @@
-//! A server or a cluster that `bench` or `demo` starts for itself, in processes of its own.
+//! A server or a cluster that a benchmark starts for itself, in processes of its own.
 
 use std::io::{BufRead, BufReader};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use pagefold_bench::{Process, Relay};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::daemon;
+use pagefold_terminal::daemon;
 
 /// What to start.
 pub enum Layout {
@@ -90,10 +90,6 @@ impl Drop for Rig {
         let _ = kill_process(Pid::from_child(&self.child), Signal::TERM);
         let _ = self.child.wait();
     }
-}
-
-pub fn this_program() -> anyhow::Result<Command> {
-    Ok(Command::new(std::env::current_exe().context("cannot find the pagefold program")?))
 }
 
 fn loopback(port: u16) -> SocketAddr {

@@ -4,8 +4,8 @@ use std::time::Duration;
 use anyhow::Context;
 use pagefold_bench::Relay;
 
-use crate::commands::serve::resolve;
-use crate::output::print;
+use pagefold_terminal::output::print;
+use pagefold_terminal::resolve;
 
 /// Give connections to local servers a network's round trip, until stopped
 ///

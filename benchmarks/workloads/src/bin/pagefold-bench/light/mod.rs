@@ -9,7 +9,7 @@ use pagefold_bench::{Job, SCENARIOS};
 use pagefold_client::{Admin, Client, Settings};
 
 use self::writer::{Target, Writer};
-use crate::output::print;
+use pagefold_terminal::output::print;
 
 /// Find an owner's own limit, with writers that send it the requests of `hot` and run no SQLite
 ///

@@ -1,3 +1,5 @@
+//! `pagefold-bench`, which `pagefold bench` runs.
+
 mod cold;
 mod generated;
 mod jobs;
@@ -5,29 +7,36 @@ mod light;
 mod place;
 mod postgres;
 mod relay;
+mod rig;
 mod show;
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitCode};
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
+use clap::Parser;
 use pagefold_bench::{Driver, Job, Part, Process, Record};
+use pagefold_format::{Timestamp, words};
 
 use self::place::Place;
-use crate::rig::this_program;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Measure workloads through stock SQLite, from many processes, and check the answers
 ///
 /// One command starts a cluster, loads it, measures and checks. Each combination of the scenarios, key
 /// styles and counts of processes is one run. The exit status is 1 if an answer was wrong.
 /// docs/workload.md defines the scenarios and the figures.
-#[derive(clap::Args)]
+#[derive(Parser)]
 #[command(
+    bin_name = "pagefold bench",
     args_conflicts_with_subcommands = true,
     subcommand_negates_reqs = true,
     disable_help_subcommand = true
 )]
-pub struct Args {
+struct Args {
     #[command(subcommand)]
     tool: Option<Tool>,
     #[command(flatten)]
@@ -75,8 +84,8 @@ struct Share {
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     part: Part,
     /// Start the traffic at this time, such as 2027-01-04T09:00:00Z
-    #[arg(long, value_name = "TIME", requires = "save", value_parser = crate::options::parse_time)]
-    start_at: Option<pagefold_format::Timestamp>,
+    #[arg(long, value_name = "TIME", requires = "save", value_parser = parse_time)]
+    start_at: Option<Timestamp>,
     /// Count the CPU time of the nodes in this nodes.json; with --processes 0, do nothing else
     #[arg(long, value_name = "FILE")]
     nodes: Option<PathBuf>,
@@ -102,8 +111,17 @@ impl Share {
     }
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    crate::daemon::allow_many_files();
+fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
+    words::parse_time(text, SystemTime::now())
+        .with_context(|| format!("write a time such as {}", words::TIME_FORMS))
+}
+
+fn main() -> ExitCode {
+    pagefold_terminal::status_of(|| run(Args::parse())).into()
+}
+
+fn run(args: Args) -> anyhow::Result<()> {
+    pagefold_terminal::daemon::allow_many_files();
     match args.tool {
         None => measure(&args.jobs, &args.place, &args.share, &args.show),
         Some(Tool::Merge { files, unchecked, show }) => merge(&files, unchecked, &show),
@@ -175,7 +193,7 @@ fn read_json<T: serde::de::DeserializeOwned>(file: &Path) -> anyhow::Result<T> {
 
 /// A worker of the cluster at `url`, or else of the one that the environment names.
 pub fn worker_command(url: Option<&str>, extension: Option<&Path>) -> anyhow::Result<Command> {
-    let mut command = this_program()?;
-    command.args(["bench", "worker"]).args(extension).envs(url.map(|url| ("PAGEFOLD_URL", url)));
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("worker").args(extension).envs(url.map(|url| ("PAGEFOLD_URL", url)));
     Ok(command)
 }

@@ -2,8 +2,8 @@ use std::path::PathBuf;
 
 use pagefold_bench::Replicas;
 
-use crate::daemon;
-use crate::output::print;
+use pagefold_terminal::daemon;
+use pagefold_terminal::output::print;
 
 /// Run the PostgreSQL of `--on postgres` until stopped, so that many runs find its buffers warm
 #[derive(clap::Args)]

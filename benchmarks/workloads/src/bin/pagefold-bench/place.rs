@@ -33,7 +33,7 @@ pub struct Place {
     /// Put this round trip, such as 1ms, between the clients and the new servers
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     round_trip: Option<Duration>,
-    /// Start the servers with this `pagefold`, such as an earlier release's [default: this program]
+    /// Start the servers with this `pagefold`, such as an earlier release's [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
     /// The extension to load [default: libpagefold.so beside --program, else this program's built-in copy]
@@ -56,7 +56,10 @@ impl Place {
     pub fn prepare(&self, clients: usize) -> anyhow::Result<Site> {
         let scratch = tempfile::tempdir()?;
         let data = self.data.as_deref().unwrap_or(scratch.path());
-        let program = self.program.clone().map_or_else(std::env::current_exe, std::fs::canonicalize)?;
+        let program = match &self.program {
+            Some(program) => std::fs::canonicalize(program)?,
+            None => std::env::current_exe()?.with_file_name("pagefold"),
+        };
         let start = |layout| Rig::start(Command::new(&program), layout, data, self.round_trip).map(Some);
         let rig = match self.on.as_str() {
             "cluster" => start(Layout::Cluster {

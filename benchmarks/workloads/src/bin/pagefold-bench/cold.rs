@@ -3,7 +3,7 @@ use pagefold_bench::Engine;
 use pagefold_bench::cold::{Bench, CASES};
 
 use super::Place;
-use crate::output::Format;
+use pagefold_terminal::output::Format;
 
 /// Count the round trips and bytes of single queries, each from a new process
 ///

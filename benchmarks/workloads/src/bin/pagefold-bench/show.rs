@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use pagefold_bench::{Record, Report};
 
-use crate::output::{Format, print, table};
+use pagefold_terminal::output::{Format, print, table};
 
 /// A heading, and how to fill the cells below it.
 type Column = (&'static str, fn(&Report) -> String);
