@@ -23,6 +23,7 @@ use crate::provenance::marks::Marked;
 use crate::provenance::newcomers::Newcomer;
 use crate::provenance::sole_use::SoleUse;
 use crate::provenance::whereabouts::Places;
+use crate::recovery::Contacts;
 use crate::{RelayCount, Usage, metrics::gauge, metrics::monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
@@ -173,7 +174,7 @@ impl Server {
         }
         if has_packs {
             // Before it has any database that another cluster could recover.
-            _ = timeout(FIRST_CONTACT, node.store_contact()).await;
+            _ = timeout(FIRST_CONTACT, Contacts::of(&node).store_contact()).await;
         }
         Newcomer::new(&node.groups, &node.heartbeat.cache).before_serving().await;
         tasks.spawn(node.clone().keep_house());

@@ -4,16 +4,20 @@
 //! which cache answers at its address, since it may have taken that from one which has stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use pagefold_history::Archive;
 use pagefold_protocol::Refusal;
 use pagefold_store::{ANNOUNCEMENTS, PackError};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::commit_store::groups::Group;
+use crate::commit_store::groups::{Group, Groups};
 use crate::node::Node;
+use crate::peers::heartbeat::Heartbeat;
 use crate::peers::members;
+use crate::peers::members::Members;
 use crate::peers::members::cache::{By, Cache, NO_CACHE};
 
 /// Either store may lose a record.
@@ -21,9 +25,29 @@ const NOTE_EVERY: Duration = Duration::from_secs(600);
 const TRY_EVERY: Duration = Duration::from_secs(1);
 const FOLDER: &str = "caches";
 
-impl Node {
+/// The record of which servers have disk caches.
+#[derive(Clone, Copy)]
+pub struct Caches<'a> {
+    address: &'a String,
+    archive: &'a Arc<Archive>,
+    groups: &'a Arc<Groups>,
+    heartbeat: &'a Arc<Heartbeat>,
+    members: &'a Arc<Members>,
+}
+
+impl<'a> Caches<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        Self {
+            address: &node.address,
+            archive: &node.archive,
+            groups: &node.groups,
+            heartbeat: &node.heartbeat,
+            members: &node.members,
+        }
+    }
+
     /// Keeps this server's cache on record, until it is cancelled.
-    pub async fn keep_cache_noted(&self) {
+    pub async fn keep_cache_noted(self) {
         let own = &self.heartbeat.cache;
         let note = async || {
             own.note(&self.members.home).await?;
@@ -43,12 +67,12 @@ impl Node {
     }
 
     /// Fails if a purge that calls this server's address may mean another cache.
-    pub async fn check_alone_at_address(&self) -> Result<(), Refusal> {
+    pub async fn check_alone_at_address(self) -> Result<(), Refusal> {
         let own = &self.heartbeat.cache;
         let check = async || {
             self.groups.refresh().await?;
             let is_other =
-                |(place, address): (&u64, &String)| *address == self.address && *place != own.record.place;
+                |(place, address): (&u64, &String)| *address == *self.address && *place != own.record.place;
             match self.known_caches().await?.iter().any(is_other) {
                 true => Err(Refusal::Invalid("an earlier server or disk at this address has a cache".into())),
                 false => Ok(()),
@@ -57,7 +81,7 @@ impl Node {
         own.is_alone.get_or_try_init(check).await.copied()
     }
 
-    async fn note_in_pack_store(&self, Cache { place, address }: &Cache) -> Result<(), PackError> {
+    async fn note_in_pack_store(self, Cache { place, address }: &Cache) -> Result<(), PackError> {
         let store = self.archive.pack_store();
         let folder = format!("{FOLDER}/{}/{place}", self.members.home.database_id(0));
         let name = format!("{folder}/{:016x}", members::position(address));
@@ -74,7 +98,7 @@ impl Node {
     }
 
     /// With the names of their objects.
-    async fn caches_in_pack_store(&self) -> Result<Vec<(String, Cache)>, Refusal> {
+    async fn caches_in_pack_store(self) -> Result<Vec<(String, Cache)>, Refusal> {
         let (store, mut caches) = (self.archive.pack_store(), Vec::new());
         for object in store.list(FOLDER).await.map_err(later)? {
             let place = object.name.split('/').nth(2).and_then(|place| place.parse().ok());
@@ -88,13 +112,13 @@ impl Node {
         Ok(caches)
     }
 
-    async fn caches_by(&self, list: By) -> Result<Vec<Cache>, Refusal> {
+    async fn caches_by(self, list: By) -> Result<Vec<Cache>, Refusal> {
         let groups = self.groups.all();
         Ok(try_join_all(groups.iter().map(|group| list.all(group))).await?.into_iter().flatten().collect())
     }
 
     /// The address of each place.
-    async fn known_caches(&self) -> Result<BTreeMap<u64, String>, Refusal> {
+    async fn known_caches(self) -> Result<BTreeMap<u64, String>, Refusal> {
         let mut caches = Vec::new();
         // Until there has been a recovery, a purge need not depend on every cell.
         if !self.archive.pack_store().list(ANNOUNCEMENTS).await.map_err(later)?.is_empty() {
@@ -106,7 +130,7 @@ impl Node {
 
     /// The addresses of all servers that may have copies of packs, whether they run or not. One whose address is now another's
     /// has a name at which nobody answers.
-    pub async fn servers_with_copies(&self) -> Result<BTreeSet<String>, Refusal> {
+    pub async fn servers_with_copies(self) -> Result<BTreeSet<String>, Refusal> {
         let (mut addresses, caches) = (self.all_members().await?, self.known_caches().await?);
         let mut answering = self.caches_by(By::Address).await?;
         answering.push(Cache { place: self.heartbeat.cache.record.place, address: self.address.clone() });
@@ -122,7 +146,7 @@ impl Node {
     }
 
     /// Takes an operator's word that the disks of the servers which have left, or are silent, are gone.
-    pub async fn forget_stopped_servers(&self) -> Result<(), Refusal> {
+    pub async fn forget_stopped_servers(self) -> Result<(), Refusal> {
         self.groups.refresh().await?;
         let groups = self.groups.all();
         // Before the members, or a server that starts meanwhile would be forgotten.
@@ -150,10 +174,10 @@ impl Node {
     }
 
     /// It waits for each one's next report, since the time in its last is by another clock.
-    async fn forget_silent_members(&self, group: &Group) -> Result<(), Refusal> {
+    async fn forget_silent_members(self, group: &Group) -> Result<(), Refusal> {
         let answering = By::Address.all(group).await?;
         let (mut silent, began) = (members::all(group).await?, Instant::now());
-        silent.retain(|member| member.address != self.address);
+        silent.retain(|member| member.address != *self.address);
         while !silent.is_empty() && began.elapsed() < members::STALE {
             sleep(TRY_EVERY).await;
             let now = members::all(group).await?;
@@ -172,7 +196,7 @@ impl Node {
         Ok(())
     }
 
-    async fn all_members(&self) -> Result<BTreeSet<String>, Refusal> {
+    async fn all_members(self) -> Result<BTreeSet<String>, Refusal> {
         self.groups.refresh().await?;
         let groups = self.groups.all();
         let pools = try_join_all(groups.iter().map(|group| members::all(group))).await?;

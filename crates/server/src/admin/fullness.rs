@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::{Timestamp, words};
+use pagefold_history::{Archive, Clock};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::NodeStatus;
 use pagefold_store::PackStore;
 use pagefold_store::space::Space;
 use tokio::time::sleep;
 
-use crate::commit_store::groups::Group;
+use crate::commit_store::groups::{Group, Groups};
 use crate::commit_store::keys::Key;
 use crate::node::Node;
+use crate::peers::members::Members;
 
 const HOUR: Duration = Duration::from_secs(3600);
 const LOOK_EVERY: Duration = Duration::from_secs(600);
@@ -28,9 +30,22 @@ fn key(group: &Group) -> Key<'_, Samples> {
     Key::new(&group.records, "space".into())
 }
 
-impl Node {
+/// The samples of the cells' room.
+#[derive(Clone, Copy)]
+pub struct CellSpace<'a> {
+    archive: &'a Arc<Archive>,
+    clock: &'a Arc<dyn Clock>,
+    groups: &'a Arc<Groups>,
+    members: &'a Arc<Members>,
+}
+
+impl<'a> CellSpace<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        Self { archive: &node.archive, clock: &node.clock, groups: &node.groups, members: &node.members }
+    }
+
     /// Takes the samples of this server's cell, unless another has, until it is cancelled.
-    pub async fn keep_sampling_space(&self) {
+    pub async fn keep_sampling_space(self) {
         loop {
             let is_taken = self.sample_space().await.unwrap_or_else(|refusal| {
                 tracing::debug!(%refusal, "could not note how full the pack store is");
@@ -40,7 +55,7 @@ impl Node {
         }
     }
 
-    async fn sample_space(&self) -> Result<bool, Refusal> {
+    async fn sample_space(self) -> Result<bool, Refusal> {
         let store = self.archive.pack_store();
         let group = store.group_in(store.cell_of_group(self.members.home.number));
         let Some(group) = group.and_then(|number| self.groups.numbered(number)) else { return Ok(false) };
@@ -59,7 +74,7 @@ impl Node {
     }
 
     /// A line for each cell whose size is known. A full one is unwell only if no other has room.
-    pub async fn status_of_cells(&self) -> Vec<NodeStatus> {
+    pub async fn status_of_cells(self) -> Vec<NodeStatus> {
         let store = self.archive.pack_store();
         let ask = async |cell| {
             let group = self.groups.numbered(store.group_in(cell)?)?;

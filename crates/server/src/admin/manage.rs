@@ -9,8 +9,9 @@ use pagefold_access::{Access, Grant, Scope};
 use pagefold_format::{Version, words};
 use pagefold_history::witness::Writers;
 use pagefold_history::{Commit, History};
-use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
-use pagefold_protocol::admin::{NodeStatus, Status};
+use pagefold_protocol::admin::{
+    self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage, NodeStatus, Status,
+};
 use pagefold_protocol::audit::Action;
 use pagefold_protocol::feed::{Heads, Mark, Watch};
 use pagefold_protocol::{Answer, At, Name, Refusal, locks, recovery, storage};
@@ -20,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::access::authorization::{Requester, allow, denied};
 use crate::access::limits::Limits;
 use crate::access::sight::Sight;
+use crate::admin::fullness::CellSpace;
 use crate::admin::inquiry::{self, entry};
 use crate::commit_store::groups::Group;
 use crate::commit_store::keys::Key;
@@ -28,6 +30,8 @@ use crate::node::Node;
 use crate::owner::{Owner, locate};
 use crate::ownership::{OwnershipState, label};
 use crate::provenance::newcomers::Newcomer;
+use crate::recovery::Recoveries;
+use crate::region::RegionRequests;
 use crate::{peers::members, request::refusal};
 
 /// Each may have to read a schema.
@@ -68,7 +72,9 @@ impl Node {
                     self.route(database, suspects, chosen, grant.access).await
                 };
                 match route.await {
-                    Err(Refusal::NoDatabase) => return Err(self.explain_absence(database).await),
+                    Err(Refusal::NoDatabase) => {
+                        return Err(Recoveries::of(self).explain_absence(database).await);
+                    }
                     destination => admin::Answer::Routed(self.directions(destination?)),
                 }
             }
@@ -168,11 +174,11 @@ impl Node {
             {
                 return Err(denied(ONLY_FOR_ALL));
             }
-            Cluster::Region(request) => {
-                admin::Answer::Region(Box::pin(self.answer_for_region(grant, request)).await?)
-            }
+            Cluster::Region(request) => admin::Answer::Region(
+                Box::pin(RegionRequests::of(self).answer_for_region(grant, request)).await?,
+            ),
             Cluster::Recovery(request) => {
-                admin::Answer::Recovery(self.answer_for_recovery(grant, request).await?)
+                admin::Answer::Recovery(Recoveries::of(self).answer_for_recovery(grant, request).await?)
             }
         })
     }
@@ -272,10 +278,10 @@ impl Node {
             {
                 return Err(denied(ONLY_FOR_ALL));
             }
-            Manage::Region(step) => {
-                admin::Answer::Region(Box::pin(self.take_region_step(&requester.grant, owner, step)).await?)
-                    .into()
-            }
+            Manage::Region(step) => admin::Answer::Region(
+                Box::pin(RegionRequests::of(self).take_region_step(&requester.grant, owner, step)).await?,
+            )
+            .into(),
             Manage::Lend => {
                 let checkpoint = history.lend().await.map_err(refusal::of)?;
                 admin::Answer::Recovery(recovery::Answer::Checkpoint(checkpoint.encode())).into()
@@ -440,7 +446,7 @@ impl Node {
         let _ = self.groups.refresh().await;
         let groups = self.groups.all();
         let (cells, backup, region, packs, server_pools, nodes) = tokio::join!(
-            self.status_of_cells(),
+            CellSpace::of(self).status_of_cells(),
             self.backups.status(),
             self.region.status(self.archive.trusted_clock().date()),
             pack_store_trouble(self.archive.pack_store(), &groups, PROBE_TIMEOUT),

@@ -12,12 +12,14 @@ use pagefold_protocol::storage::{Copies, Forget, Report, Request};
 
 use crate::access::authorization::{allow, denied};
 use crate::access::sight::Sight;
+use crate::admin::caches::Caches;
 use crate::admin::manage::let_brief_pins_lapse;
 use crate::admin::retirement::delete_late_copies;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::provenance::newcomers::Newcomer;
+use crate::recovery::Recoveries;
 use crate::request::refusal;
 
 const MANIFESTS_AT_ONCE: usize = 32;
@@ -36,7 +38,7 @@ impl Node {
                 return Err(denied("forgetting servers needs a token for all databases, *"));
             }
             Request::ForgetStoppedServers => {
-                self.forget_stopped_servers().await?;
+                Caches::of(self).forget_stopped_servers().await?;
                 Newcomer::new(&self.groups, &self.heartbeat.cache).accept().await?;
             }
             Request::Purge(time) | Request::PurgeRelative(time) => {
@@ -58,7 +60,8 @@ impl Node {
         let mut copies = None;
         if let Request::Purge(_) | Request::PurgeRelative(_) = request {
             self.region.read(&*self.groups.of(owner.ownership().listing.id).await?).await?;
-            let others = self.servers_with_copies().await?.into_iter().filter(|it| *it != self.address);
+            let others =
+                Caches::of(self).servers_with_copies().await?.into_iter().filter(|it| *it != self.address);
             let servers = others.chain(self.region.follower_url()).collect();
             copies = Some(Copies { homes: storage.homes, servers, ..Copies::default() });
         }
@@ -147,7 +150,7 @@ impl Node {
         let mut next = history.was_mirrored().then(DatabaseId::default);
         while next.is_some() {
             let databases;
-            (databases, next) = self.inventory(next).await?;
+            (databases, next) = Recoveries::of(self).inventory(next).await?;
             let others = Vec::from_iter(databases.iter().map(|(it, _)| it.id).filter(|id| *id != own.id));
             for some in others.chunks(MANIFESTS_AT_ONCE) {
                 let homes =
@@ -209,6 +212,6 @@ impl Node {
     ) -> Result<(), Refusal> {
         allow(grant, &self.catalog.name_of(database).await?, Access::Admin)?;
         self.archive.forget_deleted_packs(Some(&homes)).await.map_err(refusal::of)?;
-        self.check_alone_at_address().await
+        Caches::of(self).check_alone_at_address().await
     }
 }

@@ -24,7 +24,7 @@ use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::provenance::newcomers::Newcomer;
-use crate::recovery::{announce, examine};
+use crate::recovery::{Recoveries, announce, examine};
 use crate::request::refusal;
 
 impl Node {
@@ -137,7 +137,7 @@ impl Node {
                     let lost = lost.ok_or(Refusal::NoDatabase)?;
                     if OwnershipRecord::of(&self.groups, lost).await?.is_none() {
                         self.archive.drop_lost(lost).await.map_err(refusal::of)?;
-                        self.drop_if_expected(&name, lost).await?;
+                        Recoveries::of(self).drop_if_expected(&name, lost).await?;
                         announce(self.archive.pack_store()).await?;
                     }
                     self.catalog.take_from_lost(&name, None).await
@@ -149,7 +149,7 @@ impl Node {
     }
 
     async fn list_dropped(&self, grant: &Grant, after: Option<DatabaseId>) -> Result<Answer, Refusal> {
-        let (mut databases, next) = self.inventory(after).await?;
+        let (mut databases, next) = Recoveries::of(self).inventory(after).await?;
         databases.retain(|(listing, state)| {
             grant.databases.covers(listing.name.as_str())
                 && matches!(state, State::Dropped { until, .. } if self.archive.trusted_clock().now() < Some(*until))
@@ -161,7 +161,7 @@ impl Node {
     async fn clear(&self, grant: &Grant, name: &Name) -> Result<Vec<(Listing, State)>, Refusal> {
         let (mut left, mut known, mut after) = (Vec::new(), BTreeSet::new(), None);
         loop {
-            let (databases, next) = self.inventory(after).await?;
+            let (databases, next) = Recoveries::of(self).inventory(after).await?;
             known.extend(databases.iter().map(|(listing, _)| listing.id));
             for (listing, state) in databases.into_iter().filter(|(listing, _)| listing.name == *name) {
                 if self.clear_one(listing.id, state).await? {

@@ -26,7 +26,9 @@ use self::gaps::Gaps;
 pub use self::session::ClientSession;
 use crate::access::tenant::Tenants;
 use crate::admin::actions::Actions;
+use crate::admin::caches::Caches;
 use crate::admin::examiner::Examiner;
+use crate::admin::fullness::CellSpace;
 use crate::admin::retirement::keep_deleting_late_copies;
 use crate::clocks::trusted_clock::Clocks;
 use crate::commit_store::groups::{Group, Groups};
@@ -48,8 +50,10 @@ use crate::provenance::marks::Marked;
 use crate::provenance::newcomers::Newcomer;
 use crate::provenance::restarts::Restarts;
 use crate::provenance::seeding::Seeder;
-use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
-use crate::region::Region;
+use crate::recovery::{
+    Backups, Borrowers, Calls, Contacts, Suspensions, Watermarks, fold_for, keep_listening,
+};
+use crate::region::{KeptTies, Region};
 use crate::relay::Relays;
 
 const BEATS_BETWEEN_GROUP_LISTS: u32 = 20;
@@ -313,13 +317,13 @@ impl Node {
             ("watermarks", watermarks.keep_raising().boxed()),
             ("recoveries", keep_listening(groups, archive, owners).boxed()),
             ("region", self.region.keep_watching(&self.members.home).boxed()),
-            ("ties", self.keep_ties_stored().boxed()),
+            ("ties", KeptTies::of(&self).keep_ties_stored().boxed()),
             ("restarts", self.restarts.keep_watching(may_take_over_in).boxed()),
-            ("contact", self.keep_contact().boxed()),
-            ("suspensions", self.keep_to_suspensions().boxed()),
-            ("space", self.keep_sampling_space().boxed()),
+            ("contact", Contacts::of(&self).keep_contact().boxed()),
+            ("suspensions", Suspensions::of(&self).keep_to_suspensions().boxed()),
+            ("space", CellSpace::of(&self).keep_sampling_space().boxed()),
             ("late_copies", keep_deleting_late_copies(archive, self.members.home.number).boxed()),
-            ("caches", self.keep_cache_noted().boxed()),
+            ("caches", Caches::of(&self).keep_cache_noted().boxed()),
             ("newcomer", Newcomer::new(&self.groups, &self.heartbeat.cache).settle_in().boxed()),
             ("disk_cache", archive.keep_disk_tidy().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),
@@ -381,7 +385,7 @@ impl Node {
         fold_for(owners).await;
         pagefold_history::finish_puts(&self.archive).await;
         tokio::join!(
-            self.remove_contact(),
+            Contacts::of(self).remove_contact(),
             futures::future::OptionFuture::from(self.marked.get().map(|it| it.stamp()))
         );
     }

@@ -28,6 +28,7 @@ use crate::commit_store::groups::{CommitStores, Host};
 use crate::commit_store::log::Log;
 use crate::naming::counts::{Counting, Mandate};
 use crate::ownership::{OwnershipRecord, OwnershipState, Standby};
+use crate::recovery::Recoveries;
 use crate::request::reply::Peer;
 
 /// What servers share. Its clock is the runtime's.
@@ -970,7 +971,7 @@ async fn a_repair_that_waits_for_the_pack_store_does_not_undo_a_drop() {
         node.catalog.free_name_once(&record.listing, dropped.at).await.unwrap();
         stores.packs.is_hung.store(false, Relaxed);
     };
-    let (name, ()) = tokio::join!(node.publish(shop), drop);
+    let (name, ()) = tokio::join!(Recoveries::of(&node).publish(shop), drop);
     assert_eq!(node.catalog.listed(&name.unwrap()).await.unwrap(), None);
 }
 
@@ -1056,8 +1057,8 @@ async fn a_paused_recovery_does_not_undo_a_later_drop() {
     node.catalog.free_name_of(name, id).await.unwrap();
 
     commits.is_armed.store(true, Relaxed);
-    node.publish(id).await.unwrap_err();
-    node.publish(id).await.unwrap();
+    Recoveries::of(&node).publish(id).await.unwrap_err();
+    Recoveries::of(&node).publish(id).await.unwrap();
     node.route(id, Vec::new(), true, Access::Admin).await.unwrap();
     node.discard(&node.owner(id).unwrap()).await.unwrap();
     assert_eq!(node.look_up(name).await.unwrap(), None);

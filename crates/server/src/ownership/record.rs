@@ -28,9 +28,9 @@ use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::demand::Tracker;
 use crate::provenance::newcomers::Newcomer;
-use crate::recovery::end_of_watermarks;
-use crate::request::Profile;
-use crate::request::refusal;
+use crate::recovery::{Suspensions, end_of_watermarks};
+use crate::region::KeptTies;
+use crate::request::{Profile, refusal};
 
 /// How often to look at an ownership record again after losing a race for it.
 const RACES: usize = 3;
@@ -376,7 +376,7 @@ impl Node {
             }
             let (current, (), marked, region) = futures::try_join!(
                 key.get(),
-                self.heed_suspensions(group, &owner),
+                Suspensions::of(self).heed_suspensions(group, &owner),
                 end_of_watermarks(group),
                 self.region.read(group)
             )?;
@@ -387,7 +387,7 @@ impl Node {
             }
             // A new database must not need the pack store.
             if head.0 > 0 {
-                Box::pin(self.look_for_ties(group.number)).await?;
+                Box::pin(KeptTies::of(self).look_for_ties(group.number)).await?;
             }
             let watermarks = async { owner.history().go_on_after(marked).await.map_err(refusal::of) };
             if let ((), false) = futures::try_join!(watermarks, self.region.prepare(region, &owner))? {

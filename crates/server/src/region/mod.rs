@@ -28,11 +28,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 pub use self::access::{LastCheck, OwnerPart};
+pub use self::copies::Copies;
 use self::guard::Guard;
 #[cfg(test)]
 pub use self::recovered::StoredTies;
-pub use self::recovered::unless_ties_are_lost;
+pub use self::recovered::{KeptTies, unless_ties_are_lost};
+pub use self::requests::RegionRequests;
 use self::source::Pins;
+pub use self::source::Source;
 use crate::commit_store::groups::{Group, Groups};
 use crate::commit_store::keys::Key;
 
