@@ -75,7 +75,8 @@ class Pod:
     def environment(self):
         fields = {"metadata.name": self.name, "spec.nodeName": "under-" + self.name}
         given = {it["name"]: it.get("value") or fields[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in self.container["env"]}
-        return given | {key: value for it in self.container.get("envFrom", []) for key, value in VARIABLES[it["secretRef"]["name"]]}
+        secrets = [it["secretRef"]["name"] for it in self.container.get("envFrom", [])]
+        return given | {key: value for name in secrets for key, value in VARIABLES[name]}
 
     def sandbox(self):
         root, volumes = HERE / "bundle/rootfs", {it["name"]: it for it in self.spec["volumes"]}
