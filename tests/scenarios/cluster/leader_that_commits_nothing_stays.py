@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 """The links from etcd's leader to the other two members lose large packets, as with a wrong MTU, and pass small ones. The group
-then commits nothing, though those two reach each other.
+then committed nothing, though those two reached each other.
 
 Promise: a machine that is cut off costs a moment.
 
-Cause: the leader's heartbeats go over other connections than its entries, so nobody calls an election. A supervisor's probes are
-of whole links, and do not look at whether the group commits (cluster/src/leadership.rs).
+Cause: the leader's heartbeats go over other connections than its entries, so nobody calls an election. A supervisor's probes were
+of whole links, and did not look at whether the group commits.
 
 Control: those links lose all packets.
 """
