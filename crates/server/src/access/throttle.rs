@@ -21,6 +21,9 @@ const SHARE: u32 = 4;
 const BURST: Duration = Duration::from_millis(100);
 /// Reading a thread's processor time takes a system call, so a reading is used for this long.
 const READING_LASTS: Duration = Duration::from_millis(1);
+/// While another tenant writes, a tenant may have so much on its way into the log, whichever databases it is for. Small commits
+/// don't count, and a large one takes all of it.
+pub const LOG_BYTES: u32 = 128 << 10;
 
 thread_local! {
     /// When this thread's processor time was last read, and what it was.
@@ -34,8 +37,8 @@ pub struct Throttle {
     created: Instant,
     /// When its share will have covered all of them so far, in microseconds after that.
     paid_at: AtomicU64,
-    /// Its large commits take turns at this while another tenant writes, whichever databases they are for.
-    pub large_commits: Semaphore,
+    /// What is free of its [`LOG_BYTES`].
+    pub log_bytes: Semaphore,
 }
 
 /// Measures some work that stays on one thread.
@@ -46,7 +49,11 @@ pub struct Stopwatch {
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { created: Instant::now(), paid_at: AtomicU64::new(0), large_commits: Semaphore::new(1) }
+        Self {
+            created: Instant::now(),
+            paid_at: AtomicU64::new(0),
+            log_bytes: Semaphore::new(LOG_BYTES as usize),
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Arrival, DOMINANT, refuse};
+use crate::access::throttle::LOG_BYTES;
 use crate::request::{Step, Turn};
 
 /// The requests of each kind that four cores may have under way, and what a small and a large one count as.
@@ -26,7 +27,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(25);
 const REST: u32 = 2;
 /// How many large requests of one database may wait.
 const MOST_LARGE: usize = 128;
-/// For this long after a tenant's commit, the others' large commits leave it some of the commit store's time.
+/// For this long after a tenant's commit, the others' commits, unless they are small, leave it some of the commit store's time.
 const WRITER_IS_MINDED_FOR: Duration = Duration::from_secs(2);
 
 /// The kinds of work are counted apart, so that a slow log stops no reader.
@@ -40,6 +41,8 @@ pub enum Work {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Size {
     Small,
+    /// A commit that takes so many of its tenant's [`LOG_BYTES`] while another tenant writes.
+    Medium(u32),
     Large,
 }
 
@@ -173,18 +176,22 @@ impl Arrival {
         let tenant = self.reply.throttle.as_ref().map_or(0, |it| Arc::as_ptr(it).addr());
         let has_rival = matches!(self.work, Some((Work::Commits, _)))
             && self.share.backlog.writers.lock().note(tenant, Instant::now());
-        match self
-            .work
-            .map(|(work, size)| self.share.owe(work, if size == Size::Large { LARGE } else { SMALL }))
-        {
-            Some(permit) if permit.weight == LARGE && self.share.has_neighbours.load(Relaxed) => {
-                self.pace(permit, has_rival)
+        let Some((work, size)) = self.work else { return self.hand_on() };
+        let permit = self.share.owe(work, if size == Size::Large { LARGE } else { SMALL });
+        match size {
+            Size::Large if self.share.has_neighbours.load(Relaxed) => self.pace(permit, has_rival),
+            Size::Medium(bytes) if has_rival => {
+                tokio::spawn(self.take_turn(permit, Some(bytes), 0));
             }
-            permit => {
-                self.reply.permit = permit;
-                self.handler.handle(self.caller, self.limits, self.step, self.reply);
+            Size::Small | Size::Medium(_) | Size::Large => {
+                self.reply.permit = Some(permit);
+                self.hand_on();
             }
         }
+    }
+
+    fn hand_on(self) {
+        self.handler.handle(self.caller, self.limits, self.step, self.reply);
     }
 
     /// Whether the backlog, and the database's other writers, allow this transaction to begin.
@@ -196,7 +203,7 @@ impl Arrival {
             || matches!(self.step, Step::Turn(_)) && self.share.is_exceeded(Work::Commits))
     }
 
-    fn pace(mut self, mut permit: WorkPermit, has_rival: bool) {
+    fn pace(self, permit: WorkPermit, has_rival: bool) {
         // The holder of a reservation may be unable to report a refusal.
         if self.share.owed[permit.work as usize].load(Relaxed) > MOST_LARGE * LARGE
             && !(matches!(permit.work, Work::Commits)
@@ -208,22 +215,31 @@ impl Arrival {
                 Work::Commits => refuse(vec![self], LONGEST_TURN * REST),
             };
         }
+        let share = self.share.clone();
+        tokio::spawn(async move {
+            let _turn = share.large_turns.acquire().await;
+            self.take_turn(permit, has_rival.then_some(LOG_BYTES), REST).await;
+        });
+    }
+
+    /// Passes the request on once its tenant has so many `bytes` of the log free. It keeps those until it is answered, and
+    /// `rest` times as long again.
+    async fn take_turn(mut self, mut permit: WorkPermit, bytes: Option<u32>, rest: u32) {
         let (on_answer, answered) = oneshot::channel();
         permit.on_answer = Some(on_answer);
-        let tenant = self.reply.throttle.clone().filter(|_| has_rival);
-        tokio::spawn(async move {
-            let _turn = self.share.large_turns.acquire().await;
-            // Or many databases of one tenant would fill the backlog as they wait, and so keep its neighbours out.
-            permit.defer();
-            let _tenants_turn =
-                OptionFuture::from(tenant.as_ref().map(|it| it.large_commits.acquire())).await;
-            permit.resume();
-            self.reply.permit = Some(permit);
-            let began = Instant::now();
-            self.handler.handle(self.caller, self.limits, self.step, self.reply);
-            let _ = timeout(LONGEST_TURN, answered).await;
-            sleep(began.elapsed() * REST).await;
-        });
+        let tenant = self.reply.throttle.clone();
+        // Or many databases of one tenant would fill the backlog as they wait, and so keep its neighbours out.
+        permit.defer();
+        let wanted = tenant.as_ref().zip(bytes).map(|(tenant, bytes)| tenant.log_bytes.acquire_many(bytes));
+        let _bytes = OptionFuture::from(wanted).await;
+        permit.resume();
+        self.reply.permit = Some(permit);
+        let began = Instant::now();
+        self.hand_on();
+        let _ = timeout(LONGEST_TURN, answered).await;
+        if rest > 0 {
+            sleep(began.elapsed() * rest).await;
+        }
     }
 }
 

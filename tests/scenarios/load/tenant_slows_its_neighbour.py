@@ -1,9 +1,8 @@
 #!/usr/bin/python3
 """One tenant writes 50 KB at a time to 24 databases, as fast as it can. A neighbour on the same server,
-which commits now and then, is several times slower.
+which commits now and then, was several times slower.
 
-Cause: only commits of over 64 KB take turns across a tenant's databases. For smaller ones a tenant has no share of the commit
-store's time (docs/security.md).
+Cause: only commits of over 64 KB took turns across a tenant's databases.
 
 Control: the first tenant only holds its databases open.
 """
