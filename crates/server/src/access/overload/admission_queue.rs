@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::{At, ProtocolVersion};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -19,6 +19,7 @@ use super::{Arrival, refuse};
 use crate::access::caller::Caller;
 use crate::access::throttle::measure;
 use crate::metrics::counters::HELD_IN_QUEUE;
+use crate::request::{Read, Step, Turn};
 
 const BEGINS_IN_A_ROUND: usize = 16;
 /// How often to look again, while only a backlog keeps the admission queue closed.
@@ -45,7 +46,9 @@ impl AdmissionQueue {
             return arrival.proceed();
         }
         let withdraws = arrival.reply.version >= ProtocolVersion::V7;
-        lines.push(Applicant { database, caller: arrival.caller, withdraws }, Instant::now(), arrival);
+        let applicant =
+            Applicant { database, caller: arrival.caller, withdraws, is_new: is_first(&arrival.step) };
+        lines.push(applicant, Instant::now(), arrival);
         HELD_IN_QUEUE.inc();
         self.knock.notify_one();
     }
@@ -86,6 +89,19 @@ impl AdmissionQueue {
             }
         }
     }
+}
+
+/// Whether a transaction is its process's first in the database. A process keeps what it has seen across a failover.
+fn is_first(step: &Step) -> bool {
+    matches!(
+        step,
+        Step::Read(Read::Begin { at: At::Latest, seen: None, .. })
+            | Step::Turn(
+                Turn::Begin { seen: None, .. }
+                    | Turn::Lock { seen: None, .. }
+                    | Turn::LockFor { seen: None, .. }
+            )
+    )
 }
 
 fn may_enter(arrival: &Arrival) -> bool {

@@ -17,6 +17,11 @@ use crate::access::caller::{Caller, PeerId};
 const REFUSE_EVERY: Duration = Duration::from_millis(25);
 /// One who is refused has its old place if it is back within this time. It may be told to stay away for a second.
 const PLACE_IS_KEPT: Duration = Duration::from_secs(2);
+/// Once so many wait, new processes get a line of their own. Their caches are cold, and thousands can come at once.
+const CROWD: usize = 256;
+const NEWCOMERS: usize = 4;
+/// That line gets one place in this many, while others want the rest.
+const NEWCOMERS_SHARE: usize = 8;
 
 /// Who waits.
 #[derive(Clone, Copy)]
@@ -25,12 +30,14 @@ pub struct Applicant {
     pub caller: Caller,
     /// Whether its process, once it knows of an overload, withdraws a reader that has run out of time.
     pub withdraws: bool,
+    /// Whether this is its process's first transaction.
+    pub is_new: bool,
 }
 
 /// Four lines that take turns. Which one an arrival joins depends on whether its database dominates the queue,
-/// and on whether its process does.
+/// and on whether its process does. A fifth is for a crowd of new processes.
 pub struct Lines<T> {
-    lines: [VecDeque<Waiting<T>>; 4],
+    lines: [VecDeque<Waiting<T>>; 5],
     databases: HashMap<DatabaseId, usize>,
     processes: HashMap<PeerId, usize>,
     /// When each process was last refused for a database.
@@ -76,8 +83,9 @@ impl<T> Lines<T> {
             usize::from((*count - 1) * DOMINANT > waiting)
         });
         let kept = self.kept.remove(&applicant.caller).filter(|(_, refused)| now < *refused + PLACE_IS_KEPT);
-        let (place, line) =
-            (kept.map_or(now, |(place, _)| place), &mut self.lines[2 * by_database + by_process]);
+        let is_of_crowd = applicant.is_new && (waiting >= CROWD || !self.lines[NEWCOMERS].is_empty());
+        let line = &mut self.lines[if is_of_crowd { NEWCOMERS } else { 2 * by_database + by_process }];
+        let place = kept.map_or(now, |(place, _)| place);
         line.insert(
             line.partition_point(|other| other.place <= place),
             Waiting { applicant, place, entered: now, arrival: arrival.into() },
@@ -86,7 +94,21 @@ impl<T> Lines<T> {
 
     /// The next few of those that may go in.
     pub fn take(&mut self, most: usize, has_room: impl Fn(&T) -> bool) -> Vec<T> {
-        let (mut taken, mut turns) = (Vec::new(), VecDeque::from([0, 1, 2, 3]));
+        let mut taken = Vec::new();
+        self.take_in_turns([0, 1, 2, 3].into(), most - most / NEWCOMERS_SHARE, &has_room, &mut taken);
+        let with_newcomers = if taken.is_empty() { most } else { taken.len() + most / NEWCOMERS_SHARE };
+        self.take_in_turns([NEWCOMERS].into(), with_newcomers, &has_room, &mut taken);
+        self.take_in_turns([0, 1, 2, 3].into(), most, &has_room, &mut taken);
+        taken
+    }
+
+    fn take_in_turns(
+        &mut self,
+        mut turns: VecDeque<usize>,
+        most: usize,
+        has_room: impl Fn(&T) -> bool,
+        taken: &mut Vec<T>,
+    ) {
         while taken.len() < most
             && let Some(turn) = turns.pop_front()
         {
@@ -96,7 +118,6 @@ impl<T> Lines<T> {
                 turns.push_back(turn);
             }
         }
-        taken
     }
 
     /// Those to be refused now. A refusal tells a process of the overload, and has its other threads wait at home. It also costs
@@ -163,7 +184,7 @@ mod tests {
 
     fn applicant(database: u128, process: u64, handle: u32) -> Applicant {
         let caller = Caller { peer: PeerId(process), handle: Handle(handle as _) };
-        Applicant { database: DatabaseId(database as _), caller, withdraws: true }
+        Applicant { database: DatabaseId(database as _), caller, withdraws: true, is_new: false }
     }
 
     fn flooded(now: Instant) -> Lines<&'static str> {
@@ -191,6 +212,23 @@ mod tests {
         lines.push(applicant(1, 1, 0), now + 2 * LATE, 1);
         assert_eq!(lines.take(100, |_| true), Vec::from_iter(1..100));
         assert!(lines.is_empty());
+    }
+
+    #[test]
+    fn a_crowd_of_new_processes_gets_a_small_share_and_all_that_is_left() {
+        let (now, mut lines) = (Instant::now(), Lines::default());
+        for process in 0..5000 {
+            lines.push(Applicant { is_new: true, ..applicant(1, process, 0) }, now, "new");
+        }
+        while lines.lines[..NEWCOMERS].iter().any(|line| !line.is_empty()) {
+            lines.take(16, |_| true);
+        }
+        (5000..5020).for_each(|process| lines.push(applicant(1, process, 0), now, "old"));
+        let mut round = || {
+            let taken = lines.take(16, |_| true);
+            ["old", "new"].map(|kind| taken.iter().filter(|it| **it == kind).count())
+        };
+        assert_eq!([round(), round(), round()], [[14, 2], [6, 2], [0, 16]]);
     }
 
     #[test]
