@@ -21,6 +21,8 @@ use crate::peers::members::{HEARTBEAT, LONGEST_BEAT, Members, QUICK_BEAT};
 use crate::placement::{Demand, Plan, Server, ServerKey, Step, Task, choice, host};
 
 const PLAN_EVERY: Duration = Duration::from_secs(1);
+/// Too few for both a busy database and etcd's leader.
+const FEW_CORES: f32 = 2.0;
 /// How many other pools a planner looks at in one round, for each of its two reasons to.
 const OTHER_POOLS: usize = 3;
 /// A cell that is down holds up another's round for no longer than this.
@@ -40,6 +42,11 @@ impl Successor {
     pub fn key(&self) -> ServerKey {
         ServerKey::new(self.home.number, &self.address)
     }
+}
+
+/// Whether etcd's leader needs so much of a server's machine that a busy database would be slow to catch up there.
+pub fn is_left_to_leader(server: &Server) -> bool {
+    !server.report.leads.is_empty() && server.cores() <= FEW_CORES
 }
 
 /// This server, and what it can find out about the others.
@@ -164,6 +171,9 @@ impl Planner {
         let mut servers =
             self.servers_of(Vec::from_iter(relays.iter().map(|it| it.home.number)), HEARTBEAT).await;
         servers.retain(|server| relays.iter().any(|it| it.address == server.address));
+        if !servers.iter().all(is_left_to_leader) {
+            servers.retain(|it| !is_left_to_leader(it));
+        }
         let standby = choice::standby_for(demand, owner, &servers)?;
         relays.into_iter().find(|it| it.address == standby.address)
     }

@@ -203,7 +203,11 @@ impl Node {
                                     self.archive.trusted_clock().date(),
                                 )
                                 .await?
-                                && release_requests::ask(&group, &ownership).await? =>
+                                && self
+                                    .handovers
+                                    .release_requests
+                                    .share((database, *nonce), release_requests::ask(&group, &ownership))
+                                    .await? =>
                         {
                             continue;
                         }

@@ -147,6 +147,7 @@ async fn release(node: &Node, group: &Group, own: LeaseId, request: ReleaseReque
         .swap(Some(&ownership), Some(&ownership.with(OwnershipState::Vacant { successor })))
         .await?
     {
+        node.groups.conditions().audibility.note_release(Instant::now());
         tracing::warn!(database = %ownership.listing.name, "released, since a client cannot reach this server");
     }
     Ok(())

@@ -191,9 +191,12 @@ impl Heartbeat {
         let traffic = (bytes + relaying.1) as f32 / period.as_secs_f32();
         let overhead = usage.map_or(1.0, |usage| self.assessment.lock().0.overhead(usage, worked, traffic));
         let was_late = self.groups.conditions().lag.take_punctual_time() < period * 2 / 3;
+        // A server that clients can't reach has nothing to do, and would otherwise look like the best place for more.
+        let is_shunned = self.groups.conditions().audibility.is_shunned(Instant::now());
         let (before, after) = {
             let (assessor, headroom) = &mut *self.assessment.lock();
             let new = usage.map(|usage| assessor.assess(usage, worked * overhead, traffic, was_late));
+            let new = new.map(|it| if is_shunned { it.at_most(worked * overhead) } else { it });
             (std::mem::replace(headroom, new).map(|it| it.strain), new.map(|it| it.strain))
         };
         let is_at_ease = self.assessment.lock().0.is_at_ease();

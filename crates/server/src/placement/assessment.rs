@@ -163,12 +163,13 @@ impl Assessor {
         *usual += (supply - *usual) * LATEST_WEIGHT_IN_USUAL;
         Headroom {
             cores: usage.cores,
-            usual_supply: usual.min(most),
+            usual_supply: *usual,
             bandwidth,
-            supply: smooth(&mut self.supply, supply).min(most),
-            capacity: smooth(&mut self.capacity, capacity).min(most),
+            supply: smooth(&mut self.supply, supply),
+            capacity: smooth(&mut self.capacity, capacity),
             strain: self.strain(),
         }
+        .at_most(most)
     }
 
     /// [`Usage::stolen`], as it has been for some ten seconds. It falls over minutes, since a machine that its databases have left

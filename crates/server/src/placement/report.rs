@@ -133,6 +133,15 @@ pub struct Demand {
     pub assigned: Option<ServerKey>,
 }
 
+impl Headroom {
+    /// With no more than so many cores to give.
+    pub fn at_most(self, cores: f32) -> Self {
+        let [supply, usual_supply, capacity] =
+            [self.supply, self.usual_supply, self.capacity].map(|it| it.min(cores));
+        Self { supply, usual_supply, capacity, ..self }
+    }
+}
+
 impl Server {
     pub fn capacity(&self) -> f32 {
         self.report.headroom.map_or(0.0, |it| it.capacity)
