@@ -120,3 +120,56 @@ So what stands in the way is the owner's one core, which [relays](relays.md) are
 
 **A slow disk is found sooner.** The mean of a second's flushes hid the fault until the quick ones were out of it, and a second window followed. A busy leader is now timed with a read ten times a second,
 and a slow one starts a window of 0.25 s. The table's row has both changes. It was not measured alone.
+
+## Beside the release
+
+The run above had no control, so 75bab9c5 with `PAGEFOLD_RELAYS=auto` and aebd363 now met the same faults at the same moment, at 2,300 a second. Both had link-time optimization. Four clusters ran side by side on
+32 otherwise idle virtual cores, eight each. Flat out, aebd363 carried 3,755 a second there and 75bab9c5 5,683, so the machine was slower than the one of the first study. Each figure is one run.
+
+| seconds | aebd363: longest wait | 75bab9c5: longest wait | its longest request, once begun |
+| --- | --- | --- | --- |
+| no fault, 10 s | 12.8, a backlog from its start | 0.29 | 0.18 |
+| owner killed | 0.81 | 0.41 | 0.39 |
+| owner paused | **21.2** | **1.40** | 1.16 |
+| one hog | **4.4** | 0.11 | 0.08 |
+| four hogs | **24.6** | 0.38 | 0.32 |
+| owner hears no client | **3.4** | **2.67** | 1.05 |
+| no client hears the owner | **7.1** | **2.94** | 2.21 |
+| its machine hears nothing | **9.2** | **1.49** | 1.34 |
+| etcd's leader killed | 0.98 | 0.52 | 0.49 |
+| etcd's leader paused | **9.0** | 0.58 | 0.48 |
+| its flushes take 100 ms | **7.4** | **1.48** | 1.13 |
+| its flushes take 1 s | **1.02** | 0.45 | 0.42 |
+| OSD paused | 0.37 | 0.24 | 0.14 |
+| gateway paused | 0.38 | 0.26 | 0.17 |
+| 1% of packets lost | **6.3** | 0.62 | 0.48 |
+| three times the load | **10.5** | 0.49 | 0.18 |
+| 5,000 new clients | **14.7** | **4.29** | 2.46 |
+| rolling restart | **26.7** | **5.31** | 1.05 |
+| machine lost, and back empty | **19.7** | **5.20** | 0.88 |
+
+So 10 of 18 were within their bounds, against 4, and none was worse. The fear that the new code was the slower was wrong: it was the machine. Every cluster that ended in time had all answers right, which was all but one of aebd363's.
+
+What followed from the misses, none of it measured alone:
+
+| what was seen | change |
+| --- | --- |
+| Failovers seemed to land beside etcd's leader, and did in each one whose logs were read. The standby was whichever relay had come first. | Among relays, the standby is not the one on a small machine with a leader, and changes if the lead moves there. |
+| Eight seconds into a mute owner's fault everything stalled again. The likely cause is a move back to that server, which looked idle. | A server that has released a database reports no room until an answer of its is heard, for 5 s at least and ten minutes at most. |
+| On a busy host a mute owner kept its database for all of the fault. Its own firewall dropped its answers, and the kernel does not count such a packet as sent. So the samples found nothing unacknowledged. | Bytes that wait though the client has room count as unheard. `owner_behind_own_firewall_keeps_database` waited for 299 of 300 quiet clients before. |
+| In that fault etcd's leader took 60% of a core. Each of 200 clients wrote its own request for the release, and deleted the others'. | A server makes one request for all of its clients. |
+| Throughput fell by half while `pagefold status` was run in a loop. Each run starts several of Ceph's Python programs on every machine. That also makes an owner look crowded out, and so ask for a longer grace period. | On one or two cores they run at a niceness of 7, as does the manager. Not on larger machines, where a busy host would starve them for no gain. |
+| A slow disk was compared after 0.25 s, which has too few of its flushes, and then only after 1 s. | It is compared every 0.125 s, over connections that are kept. |
+
+A shorter grace period would take 0.3 s off a paused owner's time. It was left, since it is what keeps a starved owner from being replaced in circles.
+
+## A leader that commits nothing
+
+If a leader's links lose only large packets, its heartbeats arrive and its entries don't. A commit failed after 71 s.
+
+Its supervisor now looks twice a second. If the leader has had writes waiting for three looks, has committed none, and yet answers a linearizable read promptly, it is started again. The same commit then took 2.4 s.
+
+- **The read is what tells this from a slow disk,** where an election would do harm. It passes through the same loops as an entry, at the leader and at a follower.
+- **A hand-over can't work,** since it first needs the successor to catch up. To pause the process would work, but a restart already has its rules.
+- **Only while both others are well,** or the member could not come back.
+- **Once a minute at most.** A write of megabytes over a very slow link looks the same, and must get through in the end.
