@@ -5,6 +5,7 @@
 
 mod comparison;
 mod frames;
+pub mod funnels;
 pub mod generation;
 mod identity;
 pub mod kept;

@@ -4,6 +4,7 @@ mod backoff;
 mod channel;
 mod connection;
 mod each_member;
+mod funnel;
 mod kinship;
 mod leader;
 mod member;
@@ -26,6 +27,7 @@ use futures::future::join_all;
 use futures::stream::BoxStream;
 
 use self::channel::{Channel, Failure};
+pub use self::funnel::{FUNNELS, Funnel};
 use self::kinship::Kinship;
 use self::leader::Leader;
 pub use self::member::{MAX_REQUEST_BYTES, MemberClient, Metrics, Size, entry_deletes};

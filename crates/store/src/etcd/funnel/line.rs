@@ -1,0 +1,122 @@
+//! The reads, or the writes, that wait for one member. All that came during one call go in the next.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::batch::{Batch, Fit};
+use crate::etcd::channel::{CALL_LIMIT, Channel, Failure};
+use crate::etcd::wire::{TxnRequest, TxnResponse};
+
+/// A call holds up the next for no longer. One that an election has dropped gets no answer for seconds.
+const LONGEST_WAIT: Duration = Duration::from_millis(50);
+/// After a call, the line rests this long for each request in it beyond the first few. A lone caller never waits for that.
+const REST_FOR_A_REQUEST: Duration = Duration::from_micros(500);
+const FEW: usize = 2;
+const LONGEST_REST: Duration = Duration::from_millis(3);
+/// A log has up to three writes of one key under way. A crowd that wants one key is sent to etcd itself, which is quicker at that.
+const MOST_CLASHES: u8 = 2;
+
+type Outcome = Result<TxnResponse, Failure>;
+
+pub struct Line(mpsc::UnboundedSender<Waiting>);
+
+struct Waiting {
+    request: TxnRequest,
+    /// The connection that is known to lead to the caller's group.
+    connection: u64,
+    clashes: u8,
+    reply: oneshot::Sender<Outcome>,
+}
+
+impl Line {
+    pub fn start(member: Arc<Channel>) -> Self {
+        let (sender, arrivals) = mpsc::unbounded_channel();
+        tokio::spawn(run(member, arrivals));
+        Self(sender)
+    }
+
+    /// Sends a request once at most, and not at all if this is dropped while it waits.
+    pub async fn call(&self, request: TxnRequest, connection: u64) -> Outcome {
+        let (reply, outcome) = oneshot::channel();
+        _ = self.0.send(Waiting { request, connection, clashes: 0, reply });
+        outcome.await.unwrap_or_else(|_| Err(Failure::InDoubt("its funnel has stopped".into())))
+    }
+}
+
+impl Waiting {
+    fn decline(self, why: &str) {
+        _ = self.reply.send(Err(Failure::NotSent(why.into())));
+    }
+}
+
+async fn run(member: Arc<Channel>, mut arrivals: mpsc::UnboundedReceiver<Waiting>) {
+    let mut waiting = VecDeque::new();
+    loop {
+        if waiting.is_empty() {
+            let Some(first) = arrivals.recv().await else { return };
+            waiting.push_back(first);
+        }
+        waiting.extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
+        let batch = gather(&mut waiting, &member);
+        let crowd = batch.len().saturating_sub(FEW) as u32;
+        if !batch.is_empty() {
+            _ = timeout(LONGEST_WAIT, tokio::spawn(send(member.clone(), batch))).await;
+        }
+        if crowd > 0 {
+            sleep(LONGEST_REST.min(REST_FOR_A_REQUEST * crowd)).await;
+        }
+    }
+}
+
+/// Takes the next batch, and leaves the rest in their order.
+fn gather(waiting: &mut VecDeque<Waiting>, member: &Channel) -> Vec<Waiting> {
+    let (mut batch, mut joined, mut left) = (Batch::default(), Vec::new(), VecDeque::new());
+    while let Some(next) = waiting.pop_front() {
+        if next.reply.is_closed() || !member.is_connected_by(next.connection) {
+            next.decline("the connection has ended");
+            continue;
+        }
+        match batch.offer(&next.request) {
+            Fit::Joins => joined.push(next),
+            Fit::Clashes if next.clashes == MOST_CLASHES => next.decline("many want the same key"),
+            Fit::Clashes => left.push_back(Waiting { clashes: next.clashes + 1, ..next }),
+            Fit::NoRoom => {
+                left.push_back(next);
+                left.append(waiting);
+            }
+        }
+    }
+    *waiting = left;
+    joined
+}
+
+async fn send(member: Arc<Channel>, batch: Vec<Waiting>) {
+    let (mut merged, mut replies) = (TxnRequest::default(), Vec::new());
+    for Waiting { request, reply, .. } in batch {
+        replies.push((request.success.len(), reply));
+        merged.success.extend(request.success);
+    }
+    let mut outcome = match member.call_within(CALL_LIMIT, &merged).await {
+        Ok(answer) if answer.responses.len() == merged.success.len() => {
+            Ok((answer.header, answer.responses.into_iter()))
+        }
+        Ok(_) => Err(Failure::InDoubt("the answer was cut short".into())),
+        // That may be the fault of one of them, or of their number.
+        Err(Failure::Rejected(why)) => Err(Failure::NotSent(why)),
+        Err(failure) => Err(failure),
+    };
+    for (count, reply) in replies {
+        _ = reply.send(match &mut outcome {
+            Ok((header, responses)) => Ok(TxnResponse {
+                header: *header,
+                succeeded: true,
+                responses: responses.take(count).collect(),
+            }),
+            Err(failure) => Err(failure.clone()),
+        });
+    }
+}
