@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use super::{GROUP, PORT, is_read, is_wanted};
 use crate::StoreError;
 use crate::etcd::Credentials;
+use crate::etcd::backoff::Backoff;
 use crate::etcd::channel::{Channel, Failure};
 use crate::etcd::wire::{StatusRequest, TxnRequest, TxnResponse};
 
@@ -18,8 +19,11 @@ pub const FUNNELS: &str = "PAGEFOLD_ETCD_FUNNELS";
 
 /// A call that takes longer than this has the funnel checked.
 const SUSPICION: Duration = Duration::from_millis(80);
-/// A funnel that is checked has this long before its member is asked too, and as long again after that has answered.
+/// A funnel that is checked has this long before its member is asked too.
 const HEAD_START: Duration = Duration::from_millis(30);
+/// And this long after that has answered. It grows if the funnel is often late, since giving up leaves writes in doubt.
+const SHORTEST_GRACE: Duration = Duration::from_millis(120);
+const LONGEST_GRACE: Duration = Duration::from_secs(1);
 const CHECK_LIMIT: Duration = Duration::from_secs(2);
 const REST_AFTER_ANSWER: Duration = Duration::from_millis(200);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
@@ -29,6 +33,7 @@ pub struct Entrance {
     is_open: AtomicBool,
     closed: Notify,
     is_being_checked: AtomicBool,
+    grace: Backoff,
 }
 
 impl Entrance {
@@ -41,7 +46,8 @@ impl Entrance {
 
     pub fn new(url: &str, credentials: &Credentials) -> Result<Arc<Self>, StoreError> {
         let (is_open, closed, is_being_checked) = Default::default();
-        Ok(Arc::new(Self { funnel: Channel::new(url, credentials)?, is_open, closed, is_being_checked }))
+        let (funnel, grace) = (Channel::new(url, credentials)?, Backoff::new(SHORTEST_GRACE, LONGEST_GRACE));
+        Ok(Arc::new(Self { funnel, is_open, closed, is_being_checked, grace }))
     }
 
     /// `None` if the member itself is to be called, since the request has not got to it or is only a read.
@@ -91,7 +97,9 @@ impl Entrance {
             let overtake = async {
                 sleep(HEAD_START).await;
                 if this.is_open.load(SeqCst) && member.call(&StatusRequest {}).await.is_ok() {
-                    sleep(HEAD_START).await;
+                    let grace = this.grace.current();
+                    this.grace.double();
+                    sleep(grace).await;
                     this.set_open(false);
                 }
                 std::future::pending().await
