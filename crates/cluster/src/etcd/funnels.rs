@@ -33,3 +33,39 @@ pub fn list(plan: &Plan) -> String {
 fn members(plan: &Plan) -> impl Iterator<Item = &NodePlan> {
     plan.nodes.iter().filter(|it| matches!(it.role, Role::Etcd { .. }))
 }
+
+#[cfg(test)]
+mod tests {
+    use pagefold_store::etcd::MemberClient;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn with_a_secret_only_the_clusters_machines_get_into_a_funnel() {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, data) = (folder.path().join("cluster.toml"), folder.path().display());
+        let machine =
+            |n| format!("[[machine]]\nname = 'm{n}'\nhost = '127.0.0.{n}'\nserver = true\ngroups = [0]\n");
+        let head = format!("name = 'a'\nsecret = 'secret'\npacks = 'packs'\ndata = '{data}'\n");
+        std::fs::write(&file, head + &String::from_iter((1..=3).map(machine))).unwrap();
+        std::fs::write(folder.path().join("secret"), "s".repeat(32)).unwrap();
+        let plan = Plan::read(&file, false).unwrap();
+        crate::secret::issue(&plan, &plan.machines[0]).unwrap();
+        let (own, listener) =
+            (plan.credentials(&plan.machines[0]), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (funnel, address) =
+            (start(CurrentPlan::new(plan, 0), 0).unwrap(), listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                funnel.take(socket);
+            }
+        });
+        let answers = async |scheme, credentials: &Credentials| {
+            MemberClient::new(&format!("{scheme}://{address}"), credentials).unwrap().size().await.is_ok()
+        };
+        let nameless = Credentials { certificate: None, key: None, ..own.clone() };
+        assert!(!answers("https", &nameless).await && !answers("http", &own).await);
+        while !answers("https", &own).await {}
+    }
+}
