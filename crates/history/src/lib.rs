@@ -93,7 +93,7 @@ pub use history::{History, Usage};
 pub use jobs::Workers;
 pub use lapses::{IdLock, LapseRecord};
 pub use log::value_in;
-pub use logs::first_log_entries;
+pub use logs::{await_followers, first_log_entries};
 pub use mend::mend_logs;
 pub use mirror::{Intake, Shipment};
 pub use offload::offload;

@@ -55,6 +55,9 @@ pub struct Actions {
     /// The subjects that have been logged as recovering entries here since then.
     recovering: Mutex<HashSet<Option<Label>>>,
     recorded: Notify,
+    started: Timestamp,
+    /// The time and the nonce of this server's last entries, which may be waiting to be archived.
+    made: Mutex<HashSet<(Timestamp, u64)>>,
 }
 
 impl Actions {
@@ -64,12 +67,14 @@ impl Actions {
         date: impl Fn() -> Timestamp + Send + Sync + 'static,
     ) -> Self {
         let records = groups.first().records.clone();
-        let (batches, (gathered, recovering, recorded)) =
+        let (batches, (gathered, recovering, recorded, made)) =
             (Batches::new(records.clone(), packs), Default::default());
         Self {
             allowances: Allowances::new(records.clone()),
             records,
             batches,
+            started: date(),
+            made,
             date: Box::new(date),
             gathered,
             recovering,
@@ -194,18 +199,38 @@ impl Actions {
 
     /// Moves entries to the pack store, until it is cancelled. The first round is for a server that crashed.
     pub async fn keep_archiving(&self) {
+        let mut left = None;
         loop {
             tokio::time::sleep(ARCHIVE_AFTER).await;
-            match self.archive().await.and(self.allowances.store().await) {
+            let archived = self.archive_in_turn(&mut left).await;
+            match archived.and(self.allowances.store().await) {
                 Ok(()) => {
                     self.gathered.lock().clear();
-                    self.recorded.notified().await;
+                    if left.is_none() {
+                        self.recorded.notified().await;
+                    }
                 }
                 Err(refusal) => {
                     tracing::debug!(%refusal, "left the cluster's log in the commit store for now")
                 }
             }
         }
+    }
+
+    /// The server that has made the oldest entry archives them all, or hundreds would at once. Any other leaves that entry
+    /// for one round, and notes its nonce in `left`.
+    async fn archive_in_turn(&self, left: &mut Option<u64>) -> Result<(), Refusal> {
+        self.recovering.lock().clear();
+        let oldest = self.key(Timestamp(0), 0).following(1).await?.pop();
+        let is_own = |it: &Action| it.time < self.started || self.made.lock().contains(&(it.time, it.nonce));
+        if oldest.as_ref().is_some_and(|it| is_own(it) || *left == Some(it.nonce)) {
+            self.archive().await?;
+            *left = None;
+        } else {
+            *left = oldest.as_ref().map(|it| it.nonce);
+        }
+        self.made.lock().retain(|(time, _)| oldest.as_ref().is_some_and(|it| *time > it.time));
+        Ok(())
     }
 
     /// Makes sure that a folder which is about to be copied has every entry so far, if it is the log's.
@@ -235,6 +260,7 @@ impl Actions {
     }
 
     async fn store(&self, action: &Action) -> Result<(), Refusal> {
+        self.made.lock().insert((action.time, action.nonce));
         let stored = self.key(action.time, action.nonce).set(Some(action)).await;
         self.recorded.notify_one();
         stored

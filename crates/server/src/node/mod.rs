@@ -311,6 +311,7 @@ impl Node {
                 .boxed(),
             ),
             ("appointments", keep_standbys(&self.handovers).boxed()),
+            ("announcements", self.standbys.keep_looking().boxed()),
             ("relays", keep_relays(&self.handovers, &self.rosters).boxed()),
             ("letters", keep_reading_letters(&self).boxed()),
             ("release_requests", keep_answering_release_requests(&self).boxed()),

@@ -12,8 +12,9 @@ use std::sync::atomic::{
 };
 use std::time::Duration;
 
+use futures::future::join_all;
 use pagefold_format::DatabaseId;
-use pagefold_history::{Archive, Feed, Follower, Pace, in_spare_time};
+use pagefold_history::{Archive, Feed, Follower, Pace, await_followers, in_spare_time};
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -45,7 +46,7 @@ const SAME_OWNER_FOR: Duration = Duration::from_secs(30);
 /// How a standby is to follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Duty {
-    /// At two reads a second, and with its first copy of the packs made slowly.
+    /// At a read or so a second, and with its first copy of the packs made slowly.
     Light,
     /// So that little is left to replay. It also watches the owner's lease.
     Close,
@@ -312,7 +313,7 @@ impl Standbys {
         let mut follower = followed.follower.lock().await;
         let mut closely_until = Instant::now();
         while let Some(follower) = follower.as_mut() {
-            let mut invitation = std::pin::pin!(followed.invitation.notified());
+            let invitation = followed.invitation.notified();
             let least = if followed.is_relayed() { Duty::Close } else { Duty::Light };
             let duty = least.max(*followed.duty.borrow());
             followed.pace.set_leisurely(duty == Duty::Light);
@@ -342,12 +343,29 @@ impl Standbys {
                 Duty::Succeed if Instant::now() < closely_until => FOLLOW_CLOSELY_EVERY,
                 Duty::Close | Duty::Succeed => FOLLOW_EVERY,
             };
-            let called = async {
-                while timeout(LOOK_EVERY, &mut invitation).await.is_err()
-                    && !matches!(follower.is_awaited().await, Ok(true))
-                {}
+            _ = timeout(pause, invitation).await;
+        }
+    }
+
+    /// Wakes the light standbys whose owners are waiting for them, until it is cancelled. That takes one read in each group.
+    pub async fn keep_looking(&self) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let mut by_group = BTreeMap::<_, Vec<_>>::new();
+            for (id, followed) in self.followed.lock().iter() {
+                if *followed.duty.borrow() == Duty::Light && !followed.is_relayed() {
+                    by_group.entry(self.planner.groups.number_of(*id)).or_default().push(*id);
+                }
+            }
+            let look = async |(number, ids): (u16, Vec<DatabaseId>)| {
+                let group = self.planner.groups.numbered(number)?;
+                let awaited = timeout(LOOK_EVERY, await_followers(&*group.store, &ids)).await.ok()?.ok()?;
+                for (id, _) in ids.iter().zip(awaited).filter(|(_, is_awaited)| *is_awaited) {
+                    self.followed.lock().get(id).inspect(|it| it.invitation.notify_waiters());
+                }
+                Some(())
             };
-            _ = timeout(pause, called).await;
+            join_all(by_group.into_iter().map(look)).await;
         }
     }
 

@@ -33,6 +33,8 @@ use crate::recovery::examine;
 use crate::single_flight::SingleFlight;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+const LOOK_AS_GUEST_EVERY: Duration = Duration::from_secs(6);
+const FEW_GROUPS: usize = 4;
 /// A witness that has not read the count for this long may have missed a copy being made and put back.
 const LONGEST_BLINK: Duration = Duration::from_secs(15);
 /// How long a server whose pack store has failed waits for the count to rise, and how often it reads it meanwhile.
@@ -128,12 +130,18 @@ impl Seeder {
 
     /// Stays a witness, or becomes one, until it is cancelled. So an outage that begins later stops no creation.
     pub async fn keep_watching(&self, is_at_home_in_first: bool) {
-        futures::join!(self.keep_testifying(is_at_home_in_first), self.keep_vigil());
+        futures::join!(self.keep_testifying(is_at_home_in_first), self.keep_vigil(is_at_home_in_first));
     }
 
-    async fn keep_vigil(&self) {
+    /// Any server may be watching the first group, so in a large cluster its guests look less often.
+    fn look_every(&self, is_at_home_in_first: bool) -> Duration {
+        let is_crowded = !is_at_home_in_first && self.groups.numbers().len() > FEW_GROUPS;
+        if is_crowded { LOOK_AS_GUEST_EVERY } else { LOOK_EVERY }
+    }
+
+    async fn keep_vigil(&self, is_at_home_in_first: bool) {
         while let Some(vigil) = &self.vigil {
-            sleep(LOOK_EVERY).await;
+            sleep(self.look_every(is_at_home_in_first)).await;
             let last = self.witnessed.lock().as_ref().map(|(_, at)| *at);
             if last.is_some_and(|at| self.has_watched(at, at)) {
                 _ = vigil.reconnect().await;
@@ -144,7 +152,7 @@ impl Seeder {
     async fn keep_testifying(&self, is_at_home_in_first: bool) {
         let mut reads_at = None;
         loop {
-            sleep(LOOK_EVERY.mul_f64(0.75 + fastrand::f64() / 4.0)).await;
+            sleep(self.look_every(is_at_home_in_first).mul_f64(0.75 + fastrand::f64() / 4.0)).await;
             if !is_at_home_in_first && self.last_asked.lock().is_none_or(|at| at.elapsed() > WATCH_FOR) {
                 continue;
             }

@@ -119,12 +119,16 @@ impl Channel {
     }
 
     /// One for each member. A lone name stands for a whole group, with a member at each of its addresses.
-    pub fn for_group(urls: &str, credentials: &Credentials) -> Result<Vec<Arc<Self>>, StoreError> {
+    pub fn for_group(
+        urls: &str,
+        funnels: &str,
+        credentials: &Credentials,
+    ) -> Result<Vec<Arc<Self>>, StoreError> {
         let is_lone_name = !urls.contains(',') && Url::parse(urls).is_ok_and(|url| url.domain().is_some());
         let places = 0..if is_lone_name { USUAL_MEMBERS } else { 1 };
         let members = urls.split(',').flat_map(|url| places.clone().map(move |place| (url.trim(), place)));
         let channel = |(url, place)| {
-            let entrance = Entrance::from_env(url, credentials)?;
+            let entrance = Entrance::among(funnels, url, credentials)?;
             Ok(Arc::new(Self { place, entrance, ..Self::new(url, credentials)? }))
         };
         members.map(channel).collect()

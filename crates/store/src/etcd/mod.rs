@@ -45,6 +45,8 @@ use crate::commit::{CommitStore, Entries, Guard, Op, StoreError, Write, check_wr
 /// How long one particular member may take over a scan of keys, and over one of values.
 const KEYS_LIMIT: Duration = Duration::from_secs(1);
 const VALUES_LIMIT: Duration = Duration::from_secs(10);
+/// What etcd takes by default.
+const READS_IN_A_CALL: usize = 128;
 
 /// The etcd engine.
 ///
@@ -68,18 +70,24 @@ impl Etcd {
 
     /// The same, with credentials from elsewhere.
     pub fn with_credentials(urls: &str, credentials: &Credentials) -> Result<Self, StoreError> {
-        let members = Channel::for_group(urls, credentials)?;
+        Self::with_funnels(urls, "", credentials)
+    }
+
+    /// The same, with a list such as [`FUNNELS`] has.
+    pub fn with_funnels(urls: &str, funnels: &str, credentials: &Credentials) -> Result<Self, StoreError> {
+        let members = Channel::for_group(urls, funnels, credentials)?;
         let kinship = Kinship::new(members.len(), false);
         Ok(Self::led_by(Leader::new(members, kinship), credentials))
     }
 
-    /// Several clients of one group, each with connections of its own.
+    /// Several clients of one group, each with connections of its own. They use the [`FUNNELS`] of the environment.
     ///
     /// Unless supervisors run the group, they begin only once it has answered at most of the URLs, or counts those as its own.
     pub fn several<const N: usize>(urls: &str, is_supervised: bool) -> Result<[Self; N], StoreError> {
-        let credentials = Credentials::from_env();
-        let mut all =
-            (0..N).map(|_| Channel::for_group(urls, &credentials)).collect::<Result<Vec<_>, _>>()?;
+        let (credentials, funnels) = (Credentials::from_env(), std::env::var(FUNNELS).unwrap_or_default());
+        let mut all = (0..N)
+            .map(|_| Channel::for_group(urls, &funnels, &credentials))
+            .collect::<Result<Vec<_>, _>>()?;
         let kinship = Kinship::new(all[0].len(), !is_supervised);
         Ok(std::array::from_fn(|_| Self::led_by(Leader::new(all.remove(0), kinship.clone()), &credentials)))
     }
@@ -206,6 +214,21 @@ impl CommitStore for Etcd {
         let Some(request) = scan_request(range, limit) else { return Ok(Vec::new()) };
         let found = self.read(RangeRequest { keys_only: true, ..request }).await?;
         Ok(found.into_iter().map(|entry| entry.key).collect())
+    }
+
+    async fn have_keys(&self, ranges: Vec<Range<Bytes>>) -> Result<Vec<bool>, StoreError> {
+        let mut found = vec![false; ranges.len()];
+        let read =
+            |(place, range)| Some((place, RangeRequest { keys_only: true, ..scan_request(range, 1)? }));
+        let reads = Vec::from_iter(ranges.into_iter().enumerate().filter_map(read));
+        for reads in reads.chunks(READS_IN_A_CALL) {
+            let answer =
+                self.leader.call(&TxnRequest::of_reads(reads.iter().map(|(_, it)| it.clone()))).await?;
+            for ((place, _), op) in reads.iter().zip(answer.responses) {
+                found[*place] = op.range.is_some_and(|it| !it.kvs.is_empty());
+            }
+        }
+        Ok(found)
     }
 
     fn scan_replicas(

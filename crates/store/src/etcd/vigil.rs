@@ -21,6 +21,7 @@ use crate::StoreError;
 
 const TO_CONNECT: Duration = Duration::from_millis(1500);
 const TO_ANSWER: Duration = Duration::from_secs(5);
+const HEAD_START: Duration = Duration::from_millis(20);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Keeps a connection to each member of a group.
@@ -113,9 +114,17 @@ async fn progress(channel: &Channel, limit: Duration) -> Option<Progress> {
 }
 
 impl Watch {
+    /// One member's word will do. The others are asked only if that is late, or no good.
     async fn is_unbroken(&self) -> bool {
-        let calls = self.connections.iter().flatten().map(|it| it.stands(TO_ANSWER));
-        FuturesUnordered::from_iter(calls).any(ready).await
+        let mut connections = Vec::from_iter(self.connections.iter().flatten());
+        fastrand::shuffle(&mut connections);
+        let Some(first) = connections.pop() else { return false };
+        let mut calls = FuturesUnordered::from_iter([first.stands(TO_ANSWER)]);
+        if timeout(HEAD_START, calls.next()).await == Ok(Some(true)) {
+            return true;
+        }
+        calls.extend(connections.into_iter().map(|it| it.stands(TO_ANSWER)));
+        calls.any(ready).await
     }
 }
 
@@ -142,7 +151,7 @@ impl Vigil {
             }
             Connection::make(new).await
         };
-        let members = Channel::for_group(&self.urls, &Credentials::from_env())?;
+        let members = Channel::for_group(&self.urls, "", &Credentials::from_env())?;
         let renewed = join_all(members.into_iter().enumerate().map(renew)).await;
         // Only now, or the break could lie between this and the new connections.
         let is_unbroken = old.is_unbroken().await;

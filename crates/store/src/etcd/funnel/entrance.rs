@@ -25,7 +25,9 @@ const HEAD_START: Duration = Duration::from_millis(30);
 const SHORTEST_GRACE: Duration = Duration::from_millis(120);
 const LONGEST_GRACE: Duration = Duration::from_secs(1);
 const CHECK_LIMIT: Duration = Duration::from_secs(2);
-const REST_AFTER_ANSWER: Duration = Duration::from_millis(200);
+/// While a group is slow, hundreds of servers have a late call. Their checks must not keep it so.
+const SHORTEST_REST: Duration = Duration::from_millis(40);
+const LONGEST_REST: Duration = Duration::from_millis(640);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 pub struct Entrance {
@@ -34,20 +36,21 @@ pub struct Entrance {
     closed: Notify,
     is_being_checked: AtomicBool,
     grace: Backoff,
+    rest: Backoff,
 }
 
 impl Entrance {
-    /// For the member with this URL, if the environment names a funnel for it.
-    pub fn from_env(url: &str, credentials: &Credentials) -> Result<Option<Arc<Self>>, StoreError> {
-        let all = std::env::var(FUNNELS).unwrap_or_default();
+    /// For the member with this URL, if a list such as [`FUNNELS`] has names a funnel for it.
+    pub fn among(all: &str, url: &str, credentials: &Credentials) -> Result<Option<Arc<Self>>, StoreError> {
         let funnel = all.split(',').find_map(|pair| pair.strip_prefix(url)?.strip_prefix('='));
         funnel.map(|url| Self::new(url, credentials)).transpose()
     }
 
-    pub fn new(url: &str, credentials: &Credentials) -> Result<Arc<Self>, StoreError> {
+    fn new(url: &str, credentials: &Credentials) -> Result<Arc<Self>, StoreError> {
         let (is_open, closed, is_being_checked) = Default::default();
         let (funnel, grace) = (Channel::new(url, credentials)?, Backoff::new(SHORTEST_GRACE, LONGEST_GRACE));
-        Ok(Arc::new(Self { funnel, is_open, closed, is_being_checked, grace }))
+        let rest = Backoff::new(SHORTEST_REST, LONGEST_REST);
+        Ok(Arc::new(Self { funnel, is_open, closed, is_being_checked, grace, rest }))
     }
 
     /// `None` if the member itself is to be called, since the request has not got to it or is only a read.
@@ -110,7 +113,8 @@ impl Entrance {
                 never = overtake => never,
             };
             this.set_open(answers);
-            sleep(if answers { REST_AFTER_ANSWER } else { REST_AFTER_FAILURE }).await;
+            sleep(if answers { this.rest.current() } else { REST_AFTER_FAILURE }).await;
+            this.rest.double();
         });
     }
 
