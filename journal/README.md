@@ -43,6 +43,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Runs on separate machines](fleet-runs.md)
 - [The fleet on 60 and on 500 machines](thousand-machines.md)
 - [Where the time goes on the whole fleet](where-the-time-goes.md)
+- [Merging calls to etcd in a funnel](funnels.md)
 - [Relays, the commit's way and large databases: what the whole suite and the trials found](after-the-redesigns.md)
 - [The fleet on separate machines](fleet.md)
 - [Who may read a fork's past](fork-past.md)
