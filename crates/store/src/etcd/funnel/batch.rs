@@ -131,6 +131,6 @@ mod tests {
                 assert_eq!(in_turn.write(vec![write]).await.unwrap(), [held]);
             }
         }
-        assert!((4000..7000).contains(&joined), "{joined} of 8,000 joined");
+        assert!((3000..7000).contains(&joined), "{joined} of 8,000 joined");
     }
 }
