@@ -31,7 +31,7 @@ use super::channel::{Channel, Failure, NOT_SENT, PREFIX_BYTES, Socket, WINDOW_BY
 use super::wire::{Request, StatusRequest, TxnRequest, TxnResponse};
 use crate::StoreError;
 
-/// A larger request gains nothing from company, and would hold it up.
+/// A larger request gains nothing from a batch, and would hold it up.
 const LARGEST_REQUEST: usize = 128 << 10;
 /// The headers that name the member's port, and the id of the group that the caller expects there.
 const PORT: &str = "member-port";
