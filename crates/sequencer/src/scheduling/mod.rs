@@ -23,6 +23,7 @@ mod piggybacks;
 mod protection;
 mod random;
 mod reserved;
+mod respite;
 mod rowid_allocations;
 mod rows;
 mod saving;

@@ -108,7 +108,7 @@ pub enum Place {
     Behind(WriterId, Wait),
     /// For somebody to take the rowid allocation before its own.
     ReleasedAllocation,
-    /// For no reason, in a test.
+    /// For a moment to pass.
     Tick,
 }
 
