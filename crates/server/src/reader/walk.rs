@@ -22,7 +22,7 @@ const MOST_ROWS: usize = 400;
 const MOST_FOLLOWED: usize = 16;
 /// The most pages that are read from the pack store for one request.
 const MOST_LOADS: usize = 4 * MOST_PAGES;
-const MOST_LOADED_AHEAD: usize = 7;
+const MOST_LOADED_AHEAD: usize = 23;
 
 /// A durable version, and the pages of it that have been used so far.
 pub struct Walk<'a> {
