@@ -27,7 +27,7 @@ use crate::access::sight::Bound;
 use crate::access::throttle::{give_way, measure};
 use crate::naming::counts::Counting::{self, Given, Uncounted};
 use crate::node::handler::Handler;
-use crate::owner::Owner;
+use crate::owner::{Owner, start_here};
 use crate::ownership::owner_table::OwnerEntry;
 use crate::ownership::roster::Told;
 use crate::relay::{self, RelayState};
@@ -521,7 +521,7 @@ impl ClientSession {
             Ok(requester) => (self.node.clone(), requester),
             Err(denial) => return reply.refuse(denial),
         };
-        tokio::spawn(async move {
+        let chore = async move {
             let tenant = requester.tenant.clone();
             // Boxed, so that a task is small for as long as it waits.
             let work = async move { Box::pin(work(node, requester)).await };
@@ -529,7 +529,9 @@ impl ClientSession {
                 Some(chores) => chores.run(line, work).await,
                 None => work.await,
             });
-        });
+        };
+        // Every process asks where each of its databases is, and as a rule that is remembered.
+        if line.0 == Kind::Finding { start_here(chore) } else { drop(tokio::spawn(chore)) }
     }
 
     /// The one way to a database: it checks the token, and that there is room for the request. A `writer` may have a

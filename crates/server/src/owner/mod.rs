@@ -328,7 +328,7 @@ impl Owner {
 }
 
 /// Runs a task on this thread until it first has to wait. Waking another costs more than reading a page does.
-fn start_here(task: impl Future<Output = ()> + Send + 'static) {
+pub fn start_here(task: impl Future<Output = ()> + Send + 'static) {
     let mut task = Box::pin(task);
     if task.as_mut().now_or_never().is_none() {
         tokio::spawn(task);
