@@ -440,7 +440,11 @@ impl Node {
         self.state.send_modify(|state| state.release = release);
         files::remove(&self.override_mark())?;
         command.stderr(process::log_to(&self.log()));
-        Daemon::spawn(&mut command).context("it cannot be started")
+        let daemon = Daemon::spawn(&mut command).context("it cannot be started")?;
+        if matches!(self.me.role, Role::Etcd { .. }) {
+            daemon.favour();
+        }
+        Ok(daemon)
     }
 
     /// Helps a new process to settle, and ends only if that takes too long.
