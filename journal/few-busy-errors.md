@@ -78,7 +78,7 @@ In the generated mix of seed 10, one kind causes nearly all losses. It reads and
 It is 8% of the mix, so most processes meet it for the first or second time. A new process locks the counter as a row, one that knows better locks its page, and neither waits for the other.
 
 We had the owner take the whole tree for a lock on rows, where the last holders of such locks had committed pages. A loss as rows also no longer counted as a sign that the kind can go as rows.
-A second form had every reader of such a tree ask, however long ago it was written. It was committed, and then removed.
+A second form had every reader of such a tree ask, however long ago it was written. That is 13939e3a, and it was removed.
 
 | aborts in two runs of 8 s, on a loaded machine | 32 writers | 100 writers |
 | --- | --- | --- |
@@ -100,6 +100,32 @@ Each had 8 workers take 120 requests under `pagefold run`, from their first writ
 | pretix 2026.8, orders by its API | 103 | 10 | 10 | 11 |
 
 pretix's were all busy errors. Of the last eleven, six were in the code that stores a setting of the event, outside the order's transaction. Redmine's were not looked into.
+
+## Beside PostgreSQL
+
+These are medians of three runs of f854fcd6, built without LTO, on an idle machine of 32 cores. Each engine had three replicas, 1 ms on every link and half of the cores, of which the delaying relay took four.
+Runs were of 5 s with 32 warm processes, no request was tried again, and every saved order was checked. SQLAlchemy and Node ran a simpler form of the shop, with no savepoints or rollbacks.
+
+| with `ids loose --exact`, a second | Pagefold | PostgreSQL | ratio in each pair | busy |
+| --- | --- | --- | --- | --- |
+| Django, orders | 470 | 615 | 0.76 to 0.79 | 0.15% |
+| Django, bookings | 459 | 598 | 0.76 to 0.80 | 0% |
+| SQLAlchemy's ORM | 580 | 746 | 0.71 to 0.79 | 0.03% |
+| Knex, with our package | 831 | 1,138 | 0.68 to 0.73 | 0.10% |
+| better-sqlite3 with our package and a bare `BEGIN`, against `pg` | 65 | 1,381 | 0.05 | 0% |
+
+The goal of 0.8 is missed. For Django the client and the servers use about 19 ms of processor time for an order against PostgreSQL's 16, and the whole difference is the client's.
+The last row's transactions went one at a time, and none by rows. That was not mended.
+
+Among 200 processes, 0.13% of orders and 0.35% of bookings were busy. With all 32 cores, `bench-orders --through loop --ids loose --exact orders` made 908 a second (899 to 1,031).
+
+| with no setting | aebd363 | f854fcd6 |
+| --- | --- | --- |
+| orders a second | 52 (50 to 53) | 48 (45 to 52) |
+| bookings a second | 96 (91 to 98) | 116 (114 to 116) |
+| busy bookings | 1.8% (1.8 to 1.9) | 1.02% (0.5 to 1.05) |
+| busy in new processes: orders | 12% (4.9 to 12.6) | 2.9% (1.6 to 3.2) |
+| the same: bookings | 16% (13 to 28) | 1.7% (1.5 to 2.1) |
 
 ## Not done
 
