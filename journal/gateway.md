@@ -44,3 +44,15 @@ PyPI's `libsql-client` and `django-libsql-backend` speak only version 1 over HTT
 
 `tests/scenarios/gateway/quayline_through_kills.py` replays every answer on a local SQLite. With `KILLS=100` it had 5,619 confirmed, 813 refused and 175 unknown transactions, and no answer differed. Its owner is one server that
 restarts, and not a cluster that fails over. A build without the reset of the counters, the interruption of a large answer and the unknown outcome failed three of the scripts.
+
+## Speed
+
+The aims are under 0.5 ms added to a point read's median, and 20,000 of those a second on eight cores, which allows 400 µs of CPU each. These are three runs of `scripts/bench-gateway`, without LTO or TLS, on 32 cores that other
+work kept at a load of 80 to 150. So its rates, of 5,200 to 7,300 a second, say nothing, and **the 20,000 follow only from the CPU time.**
+
+| | runs |
+| --- | --- |
+| one caller's median, direct and through the gateway | 98 and 466 µs; 73 and 239 µs; 102 and 465 µs |
+| the gateway's CPU for a read, with 64 callers | 277, 278 and 223 µs |
+
+Half of that is the kernel's, mostly to switch threads: a request goes from a reactor to a thread that may wait, and back. No function of ours has 1%. A thread for each socket would save two switches, and is untried.
