@@ -112,10 +112,10 @@ Runs were of 5 s with 32 warm processes, no request was tried again, and every s
 | Django, bookings | 459 | 598 | 0.76 to 0.80 | 0% |
 | SQLAlchemy's ORM | 580 | 746 | 0.71 to 0.79 | 0.03% |
 | Knex, with our package | 831 | 1,138 | 0.68 to 0.73 | 0.10% |
-| better-sqlite3 with our package and a bare `BEGIN`, against `pg` | 65 | 1,381 | 0.05 | 0% |
+| better-sqlite3 with our package and a bare `BEGIN` that awaits, against `pg` | 65 | 1,381 | 0.05 | 0% |
 
 The goal of 0.8 is missed. For Django the client and the servers use about 19 ms of processor time for an order against PostgreSQL's 16, and the whole difference is the client's.
-The last row's transactions went one at a time, and none by rows. That was not mended.
+The last row is the lock's rate. Our package takes it for a bare transaction that awaits, since others may write in that. With no `await` the same code committed as rows, but was not timed.
 
 Among 200 processes, 0.13% of orders and 0.35% of bookings were busy. With all 32 cores, `bench-orders --through loop --ids loose --exact orders` made 908 a second (899 to 1,031).
 
