@@ -114,9 +114,10 @@ impl<'a> Delegator<'a> {
     /// The layer of the oldest segment that is not folded, and the anchor at its end. Its commits have their digests then.
     pub async fn fold(self, segment: &Segment, has_images: bool) -> Option<(Layer, Anchor)> {
         let (manifest, last) = (self.history.manifest(), *segment.last()?);
-        let anchor = manifest.anchor.clone().filter(Anchor::is_known)?;
+        let anchor = manifest.anchor.clone()?;
+        let bytes = segment.weight + anchor.bytes_to_read(manifest.folded.shape.file_size())?;
         let work = Work::Fold { after: manifest.folded.version, last, anchor: anchor.clone(), has_images };
-        let (layer, proved) = self.run(work, segment.weight).await?;
+        let (layer, proved) = self.run(work, bytes).await?;
         let (contents, end) = proved.filter(|(contents, _)| contents.len() == segment.commits.len())?;
         self.history.adopt_digests(segment, &anchor, contents, &end).await;
         Some((layer, end))

@@ -50,8 +50,13 @@ impl Anchor {
         Self { digest, content: Content::Due }
     }
 
-    pub fn is_known(&self) -> bool {
-        matches!(self.content, Content::Known(_))
+    /// How much must be read before the next commit is hashed, if this is of a file of that size. `None` if the hash is lost.
+    pub fn bytes_to_read(&self, file_size: u64) -> Option<u64> {
+        match self.content {
+            Content::Known(_) => Some(0),
+            Content::Due => Some(file_size),
+            Content::Lost => None,
+        }
     }
 
     /// Gives the commits after the version that this is of their digests, and returns the anchor at the `last`.

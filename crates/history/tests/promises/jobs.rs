@@ -89,6 +89,22 @@ async fn jobs_that_succeed_fail_or_lose_their_owner_keep_every_version_and_diges
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_first_fold_of_a_database_is_a_job_too() {
+    let mut world = World::new();
+    world.options.fold_bytes = 8 << 10;
+    let mut db = world.create(1).await;
+    let (mut relay, mut orders) = employ(&world, &mut db).await;
+    db.load(40).await;
+    let (_, job, outcome) = timeout(Duration::from_secs(60), orders.recv()).await.unwrap().unwrap();
+    relay.push(&mut db).await;
+    outcome.send(Ok(relay.pushed.job(job).await.unwrap())).unwrap();
+    drop(orders);
+    db.history.collect_now().await.unwrap();
+    db.check_window().await;
+    db.check_proof(db.head().version).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_that_was_given_up_leaves_nothing_after_a_purge() {
     for wakes_before in [true, false] {
         let mut world = World::new();
