@@ -16,9 +16,10 @@ mod waste;
 
 use pagefold_format::PageNo;
 
-use self::flatten::{base_commit, write_commits, write_pages};
+use self::flatten::{Step, base_commit};
 pub(crate) use self::plan::{Occasion, Plan};
-use crate::layer::{Kind, Layer, LayerId, LayerWriter, Scan, Shares};
+use crate::jobs::Delegator;
+use crate::layer::{Kind, Layer, LayerId, LayerWriter, Shares};
 use crate::pinned::{Pinned, PinnedWriter};
 use crate::read::BATCH_BYTES;
 use crate::revision::Revision;
@@ -68,23 +69,24 @@ impl History {
         drop(manifest);
         let layers = &replaced[std::mem::take(&mut collection.unread)..];
 
-        let (mut writer, mut pinned_writer) = (LayerWriter::new(self), PinnedWriter::new(self, &pinned));
-        let next_page = if is_by_page {
-            self.write_by_page(&mut writer, &horizon).await.map(|()| None)?
+        let step =
+            Step { horizon, first_page: collection.next_page, most_bytes: self.bytes_in_a_step(layers) };
+        let mut pinned_writer = PinnedWriter::new(self, &pinned);
+        // What a relay leaves behind when it fails takes room.
+        let is_plain = pinned_writer.is_none() && !self.is_short_of_room();
+        let (mut new, next_page) = if is_by_page {
+            (self.write_by_page(&horizon).await?, None)
+        } else if let Some(delegator) = Delegator::of(self).filter(|_| is_plain)
+            && let Some(written) = Box::pin(delegator.collect(layers, step)).await
+        {
+            written
         } else {
-            let (scan, most) = (Scan::new(packs, layers), self.bytes_in_a_step(layers));
-            let (scan, is_full) = (scan.starting_at(collection.next_page), |_, bytes| bytes >= most);
-            let next_page = write_pages(scan, &mut writer, &horizon, pinned_writer.as_mut(), is_full).await?;
-            if next_page.is_none() {
-                write_commits(packs, &mut writer, layers, horizon.version).await?;
-            }
-            next_page
+            Box::pin(step.write(packs, layers, LayerWriter::new(self), pinned_writer.as_mut())).await?
         };
         if let Some(pinned_writer) = pinned_writer {
             pinned.pages.extend(pinned_writer.finish(&horizon).await?);
         }
 
-        let (mut new, _) = writer.finish(if next_page.is_some() { Kind::Part } else { Kind::Base }).await?;
         new.span(&layers[0], &layers[layers.len() - 1]);
         if horizon.version >= new.first {
             (new.first, new.first_time) = (horizon.version, horizon.time);
@@ -129,7 +131,8 @@ impl History {
     }
 
     /// Writes a base of one version with many more requests than a scan, but reads only what that version needs.
-    async fn write_by_page(&self, writer: &mut LayerWriter, horizon: &Commit) -> Result<(), Error> {
+    async fn write_by_page(&self, horizon: &Commit) -> Result<Layer, Error> {
+        let mut writer = LayerWriter::new(self);
         let pages: Vec<_> = self.versions.used_above(0, horizon).await?.into_iter().map(PageNo).collect();
         for batch in pages.chunks(BATCH_BYTES / horizon.shape.page_size.bytes()) {
             for (page, built) in self.versions.build(&self.archive.packs, batch, horizon.version).await? {
@@ -137,6 +140,7 @@ impl History {
             }
         }
         let metadata = base_commit(self.versions.summary(horizon.version).await?);
-        writer.push_commits(&*self.versions.free_pages(horizon.version).await?, &[metadata]).await
+        writer.push_commits(&*self.versions.free_pages(horizon.version).await?, &[metadata]).await?;
+        Ok(writer.finish(Kind::Base).await?.0)
     }
 }
