@@ -158,6 +158,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [A part that is slow without being dead](slow-parts.md)
 - [Background work in spare time](background-work.md)
 - [Packages that install anywhere, an image and a chart](packages-everywhere.md)
+- [Rehearsals for the whole fleet](rehearsals.md)
 - [Ending a hold on the lock](ending-a-hold.md)
 - [A package never mends a stale read](stale-reads-are-errors.md)
 - [Two clocks date each commit](two-clocks.md)
