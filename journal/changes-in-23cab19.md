@@ -72,7 +72,7 @@ This release only fixes bugs. [journal/bugs](bugs) has a file for each, with its
 - A connection with an attached local file takes the exclusive lock where half of a commit could otherwise be saved.
 - Under `writers=one`, `ALTER TABLE … ADD COLUMN … CHECK` is no longer busy in a transaction that has the lock.
 - A forked child closes the sockets that it inherits from the extension, so a dead parent's lock is free at once.
-- A connection with a trace callback of your own is validated by rows, and [fails as any other does](../docs/compatibility.md#your-own-trace-callback): after a lost `COMMIT`, its next statement rolls it back.
+- A connection with a trace callback of your own is validated by rows, and [fails as any other does](../crates/sqlite/README.md#trace-callbacks): after a lost `COMMIT`, its next statement rolls it back.
 - With `auto_vacuum` and `PAGEFOLD_SQLITE_INTERNALS=off`, `page_count` and `freelist_count` are refused inside a transaction or a query while pages are free.
   So are `page_count` and `sqlite3_serialize` while such a count is open.
 - The extension refuses a VFS shim, and a SQLite that was built with `SQLITE_DEFAULT_LOCKING_MODE=1`.
