@@ -54,6 +54,31 @@ What is left of the time is the server's. A join at 11 GB costs it 2.4 s of CPU 
 Eight shapes that were written afterwards ran through Python and better-sqlite3 at 1.1 GB: 5,000 bound ids, `json_each` into an outer join, `GROUP BY` with `LIMIT`, `NOT EXISTS`, a sorted join of three tables, a list of `VALUES`,
 a window function over a `GLOB`, and a filter by `date`. Seven took 18 to 49 round trips for 4,000 to 18,000 pages, of which under 1% went unused. The list is below.
 
+## Thirty more shapes
+
+These were written afterwards, and ran through the shell at 1.1 GB. Nineteen took 13 to 53 round trips at once, among them upserts, `UPDATE … FROM`, row values, skip scans, merged unions and recursion. The other eleven:
+
+| keys, or a filter, from | round trips | now |
+| --- | --- | --- |
+| `json_extract`; `max`; `printf`; `strftime` | 2,827; 2,973; 3,904; 2,738 | 13; 13; 21; 28 |
+| `json_each` with a path | 2,794 | 13 |
+| a temporary table: in two joins; in `IN` | 2,973 and 8,000; 110 | the same |
+| a table that the transaction has made; `random()` | 2,976; 776 | not run again |
+
+A program does not say how many arguments such a function is given. The call's own context does, and is read for the scout alone, since no proof covers that field.
+Four further shapes took 27 to 58 round trips, alike through Python on SQLite 3.40 and better-sqlite3 on 3.53.
+
+The pages of a temporary table never come to our file, and to ask SQLite for them would run a statement in the application's connection. So the two guesses from pages that were to be deleted stay.
+The one for gaps is what holds that `IN` to 110 round trips. The one for a parent's other children is a bet that costs at most as much again: for 3,000 keys it fetched 128 MB and saved next to nothing, and it pays only with more.
+
+## An update of a few hundred rows
+
+An update of 380 rows by their ids took 1.1 s, and one of 1,000 took 0.2. The first is validated by rows, and had two faults that no count of round trips showed.
+
+- Three quarters of the client's time was in `memcmp`. Planning compares each read's tree with each write's, and the order of a table with rowids is an empty slice that points nowhere. With AVX-512, to compare no bytes there takes 180 ns, against 2.
+  Without it the client's time fell from 0.72 s to 0.24, though the second figure is of a build with little optimization. Planning is still quadratic in the rows.
+- The server read the pages of the first 64 keys one after another. It now looks for what the next 23 keys lack, and reads that with each page. An update of 20 rows fell from 54 and 63 ms to 15 and 23, on a busy machine.
+
 ## Wrong guesses
 
 - I took a statement with `sqlite3_data_count` above 0 for one that is not being stepped. That holds in 3.40, where all of the first measurements were made. Newer versions keep the count while they look for the next row,
@@ -69,5 +94,5 @@ Rows, errors and the calls of an application's function were those of a local SQ
 
 ## What is left
 
-Keys from the application's functions, from variadic built-ins, from other virtual tables, from `temp` and from the transaction's own rows are unknown. A process that can't read SQLite's memory
+Keys from the application's functions, from other virtual tables, from `temp` and from the transaction's own rows are unknown. A process that can't read SQLite's memory
 has lost the old guess at lookups. Of two cursors that are stepped in turn, only the newer gets a scout. The owner could go down the trees for a scout's keys, which would halve the round trips and save no read.
