@@ -172,6 +172,7 @@ impl Server {
         } else {
             tasks.spawn(crate::provenance::marks::note_supervised(node.members.home.clone()));
         }
+        node.groups.all().into_iter().for_each(|group| tasks.spawn(async move { group.leave_memo().await }));
         if has_packs {
             // Before it has any database that another cluster could recover.
             _ = timeout(FIRST_CONTACT, Contacts::of(&node).store_contact()).await;

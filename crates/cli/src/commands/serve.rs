@@ -292,7 +292,10 @@ impl Args {
         let commits = if self.etcd.is_empty() {
             CommitStores::Given(vec![Arc::new(Embedded::open(&self.data.join("commits"))?)])
         } else {
-            CommitStores::Etcd { urls: self.etcd.clone(), is_supervised: self.etcd_is_supervised }
+            CommitStores::Etcd {
+                urls: self.etcd.clone(),
+                memos: (!self.etcd_is_supervised).then(|| self.data.clone()),
+            }
         };
         let packs = match &self.packs {
             Some(locations) => Cells::open(locations, self.home, options.locator.clone())?,

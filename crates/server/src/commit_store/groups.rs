@@ -3,13 +3,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all, select_ok};
 use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::{ProtocolVersion, Refusal};
-use pagefold_store::etcd::Room;
+use pagefold_store::etcd::{Memo, Room};
 use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError, names};
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
@@ -22,6 +23,8 @@ use crate::ownership::{Conditions, Leases, on_lease_thread, piggyback};
 /// In the list of groups, this precedes the URLs of one whose packs are in a cell of its own. A server that has not
 /// been told where that is must not use the group, and one of the previous release cannot.
 const OWN_CELL: &str = "own cell ";
+/// Has the random name of a group's [mark](crate::provenance::marks) in the pack store.
+pub const MARK_KEY: &str = "pack-store";
 /// All that one server sends to another whose lease it watches. No client starts with this byte, with TLS or without.
 pub const WATCHING: u8 = b'?';
 /// How many groups a server tries, if it has to start without the first or its home.
@@ -35,8 +38,8 @@ pub enum CommitStores {
     Etcd {
         /// Each group's client URLs.
         urls: Vec<String>,
-        /// Whether supervisors run them.
-        is_supervised: bool,
+        /// Unless supervisors run them, a folder of this server's, in which it notes how to know each again.
+        memos: Option<PathBuf>,
     },
 }
 
@@ -78,7 +81,7 @@ struct Common {
     host: Host,
     upgrade: Upgrade,
     conditions: Arc<Conditions>,
-    is_supervised: bool,
+    memos: Option<PathBuf>,
 }
 
 /// One group, as this server uses it.
@@ -91,6 +94,7 @@ pub struct Group {
     pub urls: Vec<String>,
     /// Is set once it is known to hold no [runs](crate::provenance::identity) that were copied from another cluster.
     pub has_own_runs: OnceLock<()>,
+    etcd: Option<Arc<Etcd>>,
     /// The same store, over a connection that nothing else delays.
     log_store: Arc<dyn CommitStore>,
     log: OnceLock<Log>,
@@ -101,6 +105,7 @@ impl Group {
     fn new(
         number: u16,
         urls: Vec<String>,
+        etcd: Option<Arc<Etcd>>,
         stores: [Arc<dyn CommitStore>; 3],
         Common { host, upgrade, conditions, .. }: &Common,
     ) -> Arc<Self> {
@@ -117,15 +122,40 @@ impl Group {
         let leases =
             Leases::new(records.clone(), for_renewals, host.uptime, host.start_renewals, conditions.clone());
         let (log, has_own_runs) = Default::default();
-        Arc::new(Self { number, store, records, leases, urls, has_own_runs, log_store, log, host: *host })
+        Arc::new(Self {
+            number,
+            store,
+            records,
+            leases,
+            urls,
+            has_own_runs,
+            etcd,
+            log_store,
+            log,
+            host: *host,
+        })
     }
 
     fn etcd(number: u16, urls: &str, common: &Common) -> Result<Arc<Self>, StoreError> {
-        let [watcher, clients @ ..] = Etcd::several::<4>(urls, common.is_supervised)?;
+        let memo = |folder: &PathBuf| Memo {
+            path: folder.join(format!("etcd-group-{number}")),
+            key: MARK_KEY.into(),
+        };
+        let [watcher, clients @ ..] = Etcd::several::<4>(urls, common.memos.as_ref().map(memo))?;
         let room = Room::watch(watcher);
-        let stores = clients.map(|etcd| Arc::new(etcd.within(room.clone())) as Arc<dyn CommitStore>);
+        let clients = clients.map(|etcd| Arc::new(etcd.within(room.clone())));
+        let (etcd, stores) = (clients[0].clone(), clients.map(|it| it as Arc<dyn CommitStore>));
         let urls = urls.split(',').map(|url| url.trim().to_owned()).collect();
-        Ok(Self::new(number, urls, stores, common))
+        Ok(Self::new(number, urls, Some(etcd), stores, common))
+    }
+
+    /// Notes how to know the group again, once it has its mark. Without that, the next start needs most of its URLs.
+    pub async fn leave_memo(&self) {
+        if let Some(etcd) = &self.etcd
+            && let Err(error) = etcd.leave_memo().await
+        {
+            tracing::debug!(%error, group = self.number, "could not note which etcd group this is");
+        }
     }
 
     /// The log writer, which is started by the first database that needs it.
@@ -170,18 +200,27 @@ pub struct Groups {
 
 impl Groups {
     pub fn new(stores: CommitStores, locator: Locator, host: Host) -> Result<Arc<Self>, StoreError> {
-        let is_supervised = matches!(stores, CommitStores::Etcd { is_supervised: true, .. });
+        let memos = match &stores {
+            CommitStores::Etcd { memos, .. } => memos.clone(),
+            CommitStores::Given(_) => None,
+        };
         let common = Common {
             host,
             upgrade: Upgrade::default(),
             conditions: Conditions::new(host.uptime).into(),
-            is_supervised,
+            memos,
         };
         let are_private = matches!(stores, CommitStores::Given(_));
         let (groups, unpublished): (Vec<_>, _) = match stores {
             CommitStores::Given(stores) => {
                 let group = |(number, store): (u16, Arc<_>)| {
-                    Group::new(number, Vec::new(), [Arc::clone(&store), Arc::clone(&store), store], &common)
+                    Group::new(
+                        number,
+                        Vec::new(),
+                        None,
+                        [Arc::clone(&store), Arc::clone(&store), store],
+                        &common,
+                    )
                 };
                 ((0..).zip(stores).map(group).collect(), Vec::new())
             }

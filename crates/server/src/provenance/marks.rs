@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::groups::{Group, Groups, MARK_KEY};
 use crate::commit_store::keys::Key;
 use crate::ownership::OwnershipRecord;
 use crate::provenance::sole_use::{self, Permission, SoleUse};
@@ -762,7 +762,7 @@ impl PackStore for Marked {
 }
 
 fn key(group: &Group) -> Key<'_, Note> {
-    Key::new(&group.records, "pack-store".into())
+    Key::new(&group.records, MARK_KEY.into())
 }
 
 fn supervised_key(group: &Group) -> Key<'_, bool> {

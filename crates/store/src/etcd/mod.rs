@@ -8,6 +8,7 @@ mod funnel;
 mod kinship;
 mod leader;
 mod member;
+mod memo;
 #[cfg(test)]
 mod overload_tests;
 mod queue;
@@ -31,6 +32,7 @@ pub use self::funnel::{FUNNELS, Funnel};
 use self::kinship::Kinship;
 use self::leader::Leader;
 pub use self::member::{MAX_REQUEST_BYTES, MemberClient, Metrics, Size, entry_deletes};
+pub use self::memo::Memo;
 use self::queue::ReadQueue;
 pub use self::room::{QUOTA_BYTES, Room};
 pub use self::tls::Credentials;
@@ -76,19 +78,20 @@ impl Etcd {
     /// The same, with a list such as [`FUNNELS`] has.
     pub fn with_funnels(urls: &str, funnels: &str, credentials: &Credentials) -> Result<Self, StoreError> {
         let members = Channel::for_group(urls, funnels, credentials)?;
-        let kinship = Kinship::new(members.len(), false);
+        let kinship = Kinship::new(members.len(), None);
         Ok(Self::led_by(Leader::new(members, kinship), credentials))
     }
 
     /// Several clients of one group, each with connections of its own. They use the [`FUNNELS`] of the environment.
     ///
-    /// Unless supervisors run the group, they begin only once it has answered at most of the URLs, or counts those as its own.
-    pub fn several<const N: usize>(urls: &str, is_supervised: bool) -> Result<[Self; N], StoreError> {
+    /// With a `memo`, they begin only once it has answered at most of the URLs, counts those as its own, or fits that.
+    /// A group that supervisors run needs none.
+    pub fn several<const N: usize>(urls: &str, memo: Option<Memo>) -> Result<[Self; N], StoreError> {
         let (credentials, funnels) = (Credentials::from_env(), std::env::var(FUNNELS).unwrap_or_default());
         let mut all = (0..N)
             .map(|_| Channel::for_group(urls, &funnels, &credentials))
             .collect::<Result<Vec<_>, _>>()?;
-        let kinship = Kinship::new(all[0].len(), !is_supervised);
+        let kinship = Kinship::new(all[0].len(), memo);
         Ok(std::array::from_fn(|_| Self::led_by(Leader::new(all.remove(0), kinship.clone()), &credentials)))
     }
 
@@ -100,6 +103,13 @@ impl Etcd {
             room: None,
             credentials: credentials.clone(),
         }
+    }
+
+    /// Writes its [`Memo`], if it has one, for the next start.
+    pub async fn leave_memo(&self) -> Result<(), StoreError> {
+        let Some(memo) = &self.leader.kinship().memo else { return Ok(()) };
+        let answer = self.leader.call(&memo.question()).await?;
+        memo.write(self.leader.members(), &answer).map_err(|error| StoreError::Refused(error.to_string()))
     }
 
     /// Has its writes counted against the group's room.

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""--etcd lists two gateways to one healthy group, for redundancy. With ONE gateway down, a restarted server does not start.
-So two gateways are worse than one. 5645dc8 goes on.
+"""--etcd lists two gateways to one healthy group, for redundancy. With ONE gateway down, a restarted server did not start.
+So two gateways were worse than one. 5645dc8 goes on.
 
 Breaks: a healthy store is served.
 
-Cause: e038c20c, `Kinship::settle` (store/src/etcd/kinship.rs), wants over half of the URLs. Its journal names this as a cost.
+Cause: e038c20c, `Kinship::settle` (store/src/etcd/kinship.rs), wanted over half of the URLs.
 
 Control: both stay up.
 """

@@ -1,14 +1,13 @@
 #!/usr/bin/python3
-"""A server does not start, though ALL three members of its etcd are up and listed, if --etcd also still lists three that have
+"""A server did not start, though ALL three members of its etcd are up and listed, if --etcd also still lists three that have
 been retired.
 
-That is the list with which one moves a group to new machines with no outage. It says "etcd has no leader that can be reached;
+That is the list with which one moves a group to new machines with no outage. It said "etcd has no leader that can be reached;
 most of its members must be up". 5645dc8 starts.
 
 Breaks: a healthy store is served, and errors are true.
 
-Cause: e038c20c. `Kinship::settle` and `has_most_of` (store/src/etcd/kinship.rs) want over half of the LISTED URLs. That every
-member of the group is listed does not count.
+Cause: e038c20c. `Kinship::settle` and `has_most_of` (store/src/etcd/kinship.rs) wanted over half of the LISTED URLs.
 
 Control: two retired ones are listed.
 """
