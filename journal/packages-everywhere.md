@@ -28,6 +28,7 @@ so that `0` or `false` can't switch it on. It is refused beside `PAGEFOLD_URL` o
 Cargo installs only programs, and depending on another package's `cdylib` needs a nightly compiler. glibc will not preload an executable, and a program that is linked with `-shared` has the wrong model of thread-local storage.
 So `build.rs` builds the libraries with a second Cargo, and the command carries them. It does so only in Cargo's own checkout of a git URL, since every other build has them beside the command already.
 Cargo does not read a git checkout's `.cargo/config.toml`, so that build's SQLite has no mathematical functions unless the user sets the variable.
+An install from a git URL was tried once by hand, with `--debug`, and its `demo` and `run` worked. CI only tests the unpacking, since that build takes as long as all the others.
 
 ## The image and the chart
 

@@ -81,3 +81,9 @@ Nine parts took 90 of the methods. Each is a few references to what it uses, mad
 
 They are the program `pagefold-bench`, which `pagefold bench` runs, so the command no longer has a PostgreSQL driver or a plotter. The crate `terminal` has what the two share.
 `demo` used the benchmark's driver and worker processes, and must work from the command alone. It now has sixty lines of plain SQL on threads.
+
+## History again
+
+`History` had 215 methods, and has 89. The rest are reached by subject, as in `history.times().version_at(…)`, through nine types such as `Times`, `Collector` and `Purger`.
+**These hide less than the node's parts do.** Each wraps the whole history, since nearly all of them publish a manifest, and that needs the checkpoints, the times and the origins in turn.
+So a call now shows when it leaves its subject, but nothing stops it. To go further, `publish` would have to become a part that the others are given.

@@ -151,7 +151,7 @@ impl<'a> Delegator<'a> {
         let work = Work::Fold { after: manifest.folded.version, last, anchor: anchor.clone(), has_images };
         let (layer, Rest::Fold(contents, end)) = self.run(work, bytes).await? else { return None };
         (contents.len() == segment.commits.len()).then_some(())?;
-        self.history.adopt_digests(segment, &anchor, contents, &end).await;
+        self.history.proofs().adopt_digests(segment, &anchor, contents, &end).await;
         Some((layer, end))
     }
 
@@ -228,8 +228,8 @@ pub(crate) async fn stop_strays(history: &History) -> Result<(), Error> {
             "a relay has stopped in the middle of storing a pack; purge again once it runs, or in 15 minutes";
         return Err(Error::Invalid(why.into()));
     }
-    history.find_orphans().await?;
-    history.sweep().await.map(|()| std::mem::forget(unfinished))
+    history.collector().find_orphans().await?;
+    history.collector().sweep().await.map(|()| std::mem::forget(unfinished))
 }
 
 impl Pushed {

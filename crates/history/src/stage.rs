@@ -54,8 +54,8 @@ impl History {
         // A new page size replaces every page, so there is no need to read them.
         let checksum_change =
             if page_size == base.shape.page_size { Checksum::default() } else { base.checksum };
-        self.find_room().await?;
-        self.require_room(1)?;
+        self.whereabouts().find_room().await?;
+        self.whereabouts().require_room(1)?;
         let writer = LayerWriter::new(self);
         Ok(Staging {
             history: self.clone(),

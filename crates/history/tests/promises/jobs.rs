@@ -126,7 +126,7 @@ async fn a_collection_whose_steps_are_jobs_keeps_the_window_whichever_of_them_fa
     }
     assert!(steps > 4, "{steps}");
     drop(orders);
-    db.history.purge().await.unwrap();
+    db.history.purger().purge().await.unwrap();
     assert!(world.pack_bytes().await < before / 2);
     db.check_window().await;
     db.move_to(world.server()).await;
@@ -153,9 +153,9 @@ async fn a_job_that_was_given_up_leaves_nothing_after_a_purge() {
         if wakes_before {
             job.await.unwrap();
             assert!(world.stores.puts.load(SeqCst) > puts);
-            db.history.purge().await.unwrap();
+            db.history.purger().purge().await.unwrap();
         } else {
-            db.history.purge().await.unwrap();
+            db.history.purger().purge().await.unwrap();
             job.await.unwrap_err();
         }
         assert!(world.pack_bytes().await <= packs);

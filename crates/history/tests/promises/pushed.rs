@@ -55,7 +55,7 @@ async fn a_relay_reads_every_version_exactly_across_folds_and_its_own_takeover()
                     relay = Relay::attach(&world, &mut db).await;
                 }
                 2..12 => db.history.fold().await.unwrap(),
-                12..14 => db.history.set_retention(DAY * rng.u32(1..100)).await.unwrap(),
+                12..14 => db.history.times().set_retention(DAY * rng.u32(1..100)).await.unwrap(),
                 14..34 => {
                     relay.push(&mut db).await;
                     let head = db.head().version;

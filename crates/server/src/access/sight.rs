@@ -62,7 +62,7 @@ impl<'a> Sight<'a> {
 
     /// The oldest version that can be opened.
     pub async fn oldest(self) -> Result<Version, Error> {
-        Ok(self.history.oldest().await?.version.max(self.first()))
+        Ok(self.history.times().oldest().await?.version.max(self.first()))
     }
 
     /// Takes the author off a commit of another scope's, and the proof, which can't be checked without the author.

@@ -283,11 +283,11 @@ impl Node {
             )
             .into(),
             Manage::Lend => {
-                let checkpoint = history.lend().await.map_err(refusal::of)?;
+                let checkpoint = history.checkpoints().lend().await.map_err(refusal::of)?;
                 admin::Answer::Recovery(recovery::Answer::Checkpoint(checkpoint.encode())).into()
             }
             Manage::RenewLoan { sequence, is_needed } => {
-                history.renew_loan(sequence, is_needed);
+                history.checkpoints().renew_loan(sequence, is_needed);
                 Answer::Done
             }
             Manage::Fork { name, at, nonce } => {
@@ -314,17 +314,21 @@ impl Node {
                 admin::Answer::Fed(commits.map_err(|error| owner.reader().refusal(error))?).into()
             }
             Manage::Verify(at) => {
-                let commit = history.verify(locate(history, at).await?.version).await.map_err(refusal::of)?;
+                let commit = history
+                    .verifier()
+                    .verify(locate(history, at).await?.version)
+                    .await
+                    .map_err(refusal::of)?;
                 admin::Answer::Commit(describe(history, commit).await?).into()
             }
             Manage::VerifyIndexes => {
-                history.verify_indexes().await.map(|()| Answer::Done).map_err(refusal::of)?
+                history.verifier().verify_indexes().await.map(|()| Answer::Done).map_err(refusal::of)?
             }
             Manage::Retain(window) => {
                 if window < history.retention() {
                     Newcomer::new(&self.groups, &self.heartbeat.cache).allow_deletion(listing).await?;
                 }
-                history.set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
+                history.times().set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
             }
             Manage::TrustDates(from, to) => {
                 self.require_upgrade(pagefold_protocol::ProtocolVersion::V7, "trust-dates").await?;
@@ -359,7 +363,7 @@ impl Node {
                 self.answer_for_storage(&requester.grant, owner, request).await?.into()
             }
             Manage::Collect(time) => {
-                history.vouch_for(time);
+                history.times().vouch_for(time);
                 let_brief_pins_lapse(owner).await;
                 history.collect_now().await.map(|()| Answer::Done).map_err(refusal::of)?
             }

@@ -42,21 +42,22 @@ impl Node {
                 Newcomer::new(&self.groups, &self.heartbeat.cache).accept().await?;
             }
             Request::Purge(time) | Request::PurgeRelative(time) => {
-                history.vouch_for(time);
+                history.times().vouch_for(time);
                 let_brief_pins_lapse(owner).await;
-                delays =
-                    Box::pin(purge_and_explain(history, || history.purge())).await.map_err(refusal::of)?;
+                delays = Box::pin(purge_and_explain(history, || history.purger().purge()))
+                    .await
+                    .map_err(refusal::of)?;
             }
             // A tenant must not be able to put its data where it harms others.
             Request::MoveToCell(_) if !grant.databases.is_everything() => {
                 return Err(denied("moving a database needs a token for all databases, *"));
             }
             Request::MoveToCell(cell) => {
-                history.move_to_cell(cell.into()).await.map_err(refusal::of)?;
+                history.whereabouts().move_to_cell(cell.into()).await.map_err(refusal::of)?;
             }
         }
         let (storage, sight) =
-            (history.storage().await.map_err(refusal::of)?, Sight::of(history, &grant.databases));
+            (history.purger().storage().await.map_err(refusal::of)?, Sight::of(history, &grant.databases));
         let mut copies = None;
         if let Request::Purge(_) | Request::PurgeRelative(_) = request {
             self.region.read(&*self.groups.of(owner.ownership().listing.id).await?).await?;
@@ -85,7 +86,7 @@ impl Node {
             oldest_bytes: Some(storage.oldest.1).filter(|_| sight.first() <= storage.oldest.0),
             pinned_versions: storage.pinned_versions as u32,
             zeroes: owner.zeroes(),
-            cell: history.cell() as u16,
+            cell: history.whereabouts().cell() as u16,
             cells: storage.cells.into_iter().map(|(cell, bytes)| (cell as u16, bytes)).collect(),
             copies,
         };
@@ -121,7 +122,7 @@ impl Node {
                 self.finish_drop(&ownership.listing).await?;
             }
             homes.extend(if is_covered { &copies.homes } else { &own_homes });
-            if history.needs_purge_of(id, &homes).await.map_err(refusal::of)? {
+            if history.purger().needs_purge_of(id, &homes).await.map_err(refusal::of)? {
                 match is_named {
                     true => out_of_reach += 1,
                     false => {
@@ -145,16 +146,17 @@ impl Node {
     /// Each with the homes of any copies that it has of this database's packs.
     async fn relatives_of(&self, owner: &Owner) -> Result<BTreeMap<DatabaseId, Vec<DatabaseId>>, Refusal> {
         let (history, own) = (owner.history(), &owner.ownership().listing);
-        let sharing = history.relatives().await.map_err(refusal::of)?;
+        let sharing = history.purger().relatives().await.map_err(refusal::of)?;
         let mut relatives = BTreeMap::from_iter(sharing.into_iter().map(|id| (id, Vec::new())));
-        let mut next = history.was_mirrored().then(DatabaseId::default);
+        let mut next = history.purger().was_mirrored().then(DatabaseId::default);
         while next.is_some() {
             let databases;
             (databases, next) = Recoveries::of(self).inventory(next).await?;
             let others = Vec::from_iter(databases.iter().map(|(it, _)| it.id).filter(|id| *id != own.id));
             for some in others.chunks(MANIFESTS_AT_ONCE) {
-                let homes =
-                    try_join_all(some.iter().map(|id| history.homes_of_copies(*id, own.name.as_str())));
+                let homes = try_join_all(
+                    some.iter().map(|id| history.purger().homes_of_copies(*id, own.name.as_str())),
+                );
                 let homes = homes.await.map_err(refusal::of)?;
                 relatives.extend(some.iter().copied().zip(homes).filter(|(_, homes)| !homes.is_empty()));
             }
@@ -201,8 +203,8 @@ impl Node {
         if OwnershipRecord::key(&group, id).get().await? != Some(ownership) {
             return Err(changing());
         }
-        time.into_iter().for_each(|time| history.vouch_for(time));
-        Box::pin(purge_and_explain(&history, || history.purge_dropped())).await.map_err(failed)
+        time.into_iter().for_each(|time| history.times().vouch_for(time));
+        Box::pin(purge_and_explain(&history, || history.purger().purge_dropped())).await.map_err(failed)
     }
 
     pub async fn forget_deleted(

@@ -504,7 +504,7 @@ async fn opens_that_wait_for_the_pack_store_keep_none_of_their_tenants_other_dat
     let cold: Vec<_> = (0..100).map(|number| format!("acme/{number}")).collect();
     for name in &cold {
         let database = other.create(name).await;
-        node.owner(database).unwrap().history().verify(Version(1)).await.unwrap();
+        node.owner(database).unwrap().history().verifier().verify(Version(1)).await.unwrap();
         node.owners.evict(database);
     }
     stores.packs.is_hung.store(true, Relaxed);
@@ -571,10 +571,10 @@ async fn a_transaction_that_is_open_while_its_database_is_folded_and_moved_loses
             client.commit(database, grow).await;
             client.commit(database, rewrite(2, 1, &[1, 2], 1, 7)).await;
             if folds_between {
-                owner.history().verify(Version(3)).await.unwrap();
+                owner.history().verifier().verify(Version(3)).await.unwrap();
             }
             client.commit(database, rewrite(3, 1, &[1, 3], 1, 7)).await;
-            owner.history().verify(Version(4)).await.unwrap();
+            owner.history().verifier().verify(Version(4)).await.unwrap();
             assert!(
                 first.handovers.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap()
             );
@@ -781,7 +781,7 @@ async fn a_request_for_the_lock_that_waits_for_the_layers_ends_with_its_transact
         grow.writes.extend((2..=6).map(|page| (PageNo(page), Delta::image(&[1; 4096]))));
         client.commit(database, grow).await;
         client.commit(database, rewrite(2, 1, &[1, 2], 1, 7)).await;
-        owner.history().verify(Version(3)).await.unwrap();
+        owner.history().verifier().verify(Version(3)).await.unwrap();
         assert!(first.handovers.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap());
         second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
         let lock = |position| {
@@ -817,7 +817,7 @@ async fn the_first_creation_after_a_cold_start_reads_no_checkpoint_of_a_database
     let node = start_on(&stores, "here").await;
     let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
     let shop = client.create("shop").await;
-    node.owner(shop).unwrap().history().checkpoint().await.unwrap();
+    node.owner(shop).unwrap().history().checkpoints().checkpoint().await.unwrap();
     assert!(node.seeder.forget());
     stores.packs.refuses_reads.store(true, Relaxed);
     let first = node.groups.first();
@@ -875,7 +875,7 @@ async fn no_name_is_created_beside_an_old_copy_of_the_catalog_until_the_pack_sto
         let copy = stores.commits.scan(all.clone(), usize::MAX).await.unwrap();
         sleep(Duration::from_secs(10)).await;
         let late = Client::connect(&node, Arc::default()).create("late").await;
-        node.owner(late).unwrap().history().checkpoint().await.unwrap();
+        node.owner(late).unwrap().history().checkpoints().checkpoint().await.unwrap();
 
         stores.packs.is_hung.store(true, Relaxed);
         for ops in [vec![Op::Delete(all)], copy.into_iter().map(|(key, value)| Op::Put(key, value)).collect()]
@@ -916,7 +916,7 @@ async fn a_catalog_that_is_swapped_for_a_fresh_copy_or_one_that_has_run_on_hides
             _ = timeout(Duration::from_secs(60), other.seeder.keep_watching(true)).await;
         }
         let late = client.create("late").await;
-        node.owner(late).unwrap().history().checkpoint().await.unwrap();
+        node.owner(late).unwrap().history().checkpoints().checkpoint().await.unwrap();
         copy(&elsewhere, &stores).await;
 
         let (first, name) = (node.groups.first(), "late".parse().unwrap());
@@ -960,7 +960,7 @@ async fn a_repair_that_waits_for_the_pack_store_does_not_undo_a_drop() {
     let node = start_on(&stores, "here").await;
     let shop = Client::connect(&node, Arc::default()).joining(&node, "*").create("shop").await;
     let (owner, first) = (node.owner(shop).unwrap(), node.groups.first());
-    owner.history().checkpoint().await.unwrap();
+    owner.history().checkpoints().checkpoint().await.unwrap();
     stores.packs.is_hung.store(true, Relaxed);
     let drop = async {
         sleep(Duration::from_millis(100)).await;

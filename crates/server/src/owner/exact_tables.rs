@@ -259,7 +259,7 @@ impl Owner {
     /// Keeps the advice to writers fresh. A follower has its list from its source.
     pub(super) fn tick_exact_tables(self: &Arc<Self>) {
         if !self.has_followed_schema(self.history.head().version)
-            && self.history.mirrored_through().is_none()
+            && self.history.mirroring().mirrored_through().is_none()
             && self.following.storing.try_lock().is_ok()
         {
             let owner = self.clone();

@@ -120,12 +120,13 @@ impl Owner {
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
                 let staging =
                     if is_new { staging.of_new_pages(MOST_DISCARDABLE) } else { staging.with_deltas() };
-                let holding = charge.budget().uploads(false).holding_in(self.history.cell());
+                let holding = charge.budget().uploads(false).holding_in(self.history.whereabouts().cell());
                 Upload { staging, progress, bytes: 0, charges: Vec::new(), holding, place }
             }
         };
         let is_growing = upload.holding.bytes < MOST_BUFFERED;
-        let kept_free = if self.history.is_in_only_cell() { 0 } else { upload.holding.of_others() };
+        let kept_free =
+            if self.history.whereabouts().is_in_only_cell() { 0 } else { upload.holding.of_others() };
         // One that has all that it will ever keep must find room for each further batch, however long it goes on.
         let Some(charge) = (if is_growing { charge.for_long(kept_free, is_holder) } else { Some(charge) })
         else {

@@ -154,7 +154,8 @@ impl Tracker {
             requests: self.load.unwrap_or_default(),
             commits: self.commits.unwrap_or_default(),
             is_in_use: self.is_in_use,
-            is_current: owner.lease().is_in_term() && owner.history().unless_superseded().is_ok(),
+            is_current: owner.lease().is_in_term()
+                && owner.history().checkpoints().unless_superseded().is_ok(),
             stay: stay.try_into().unwrap_or(u16::MAX),
             has_strained: self.blame.filter(|_| self.arrival.assigned.is_none()).map(|(supply, _)| supply),
             standby: self.standby.as_ref().map(|it| it.server.key()),

@@ -200,7 +200,8 @@ impl Node {
     /// Renews the leases of idle databases that can't be folded just now, since others are about to look at those.
     fn show_life_if_behind(&self) {
         let owners = self.owners.serving();
-        let behind = owners.iter().filter(|it| it.history().recovery_lag() > OVERDUE_AFTER - 2 * EVERY);
+        let behind =
+            owners.iter().filter(|it| it.history().checkpoints().recovery_lag() > OVERDUE_AFTER - 2 * EVERY);
         behind.for_each(|owner| owner.lease().note_watcher());
     }
 

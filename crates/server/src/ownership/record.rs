@@ -393,7 +393,8 @@ impl Node {
             if head.0 > 0 {
                 Box::pin(KeptTies::of(self).look_for_ties(group.number)).await?;
             }
-            let watermarks = async { owner.history().go_on_after(marked).await.map_err(refusal::of) };
+            let watermarks =
+                async { owner.history().checkpoints().go_on_after(marked).await.map_err(refusal::of) };
             if let ((), false) = futures::try_join!(watermarks, self.region.prepare(region, &owner))? {
                 return Ok(false);
             }

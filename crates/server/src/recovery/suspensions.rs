@@ -73,7 +73,7 @@ impl<'a> Suspensions<'a> {
             // An owner elsewhere may be paused, and commit as it wakes.
             let stop = async |id| match self.owners.get(id) {
                 Some(owner) => {
-                    owner.history().presume_fenced();
+                    owner.history().checkpoints().presume_fenced();
                     Ok(())
                 }
                 None => self.archive.depose(id).await.map_err(refusal::of),
@@ -106,8 +106,8 @@ impl<'a> Suspensions<'a> {
         let fences = self.look_for_fences(&owners.keys().copied().collect()).await;
         for (id, owner) in owners {
             if fences.get(&id) != Some(&false) {
-                owner.history().presume_fenced();
-            } else if owner.history().unless_superseded().is_err() {
+                owner.history().checkpoints().presume_fenced();
+            } else if owner.history().checkpoints().unless_superseded().is_err() {
                 // The next request opens it anew.
                 owner.stop();
             }
@@ -129,7 +129,7 @@ impl<'a> Suspensions<'a> {
         if all_in(group).await?.iter().any(|it| it.databases.contains(&id))
             && self.look_for_fences(&[id].into()).await.get(&id) != Some(&false)
         {
-            owner.history().presume_fenced();
+            owner.history().checkpoints().presume_fenced();
         }
         Ok(())
     }

@@ -117,7 +117,7 @@ impl<'a> Copies<'a> {
         }
         let adopt = async {
             match parent {
-                Some(parent) => parent.history().fork_as_mirror(id, &checkpoint).await,
+                Some(parent) => parent.history().mirroring().fork_as_mirror(id, &checkpoint).await,
                 None => self.archive.adopt_as_mirror(id, checkpoint).await,
             }
             .map_err(refusal::of)
@@ -221,7 +221,7 @@ impl<'a> Copies<'a> {
     ) -> Result<(), Refusal> {
         let history = owner.history();
         // A promotion goes by this to tell whether the copy was whole when it was dropped.
-        history.save_mirrored().await.map_err(refusal::of)?;
+        history.mirroring().save_mirrored().await.map_err(refusal::of)?;
         let mut dropped = history.drop_now();
         if let Some((at, until)) = dates {
             dropped = Dropped { at, until: if until > at { Some(until) } else { dropped.until } };
@@ -235,7 +235,8 @@ impl<'a> Copies<'a> {
     pub(super) async fn append(self, owner: &Owner, batch: Option<Bytes>) -> Result<Holding, Refusal> {
         let (history, mut intake) = (owner.history(), owner.region.intake.lock().await);
         let through = || {
-            let through = history.mirrored_through().filter(|_| self.region.ties().followed().is_some());
+            let through =
+                history.mirroring().mirrored_through().filter(|_| self.region.ties().followed().is_some());
             through.ok_or_else(|| Refusal::Invalid("this database is no copy of the source's".into()))
         };
         through()?;
@@ -261,10 +262,11 @@ impl<'a> Copies<'a> {
             };
             // An owner that has been replaced finds that out by its lease.
             owner.lease().note_watcher();
-            owner.history().note_mirrored((position.version, position.time), through);
-            unsaved.extend(owner.history().has_unsaved_mirroring().then_some(owner));
+            owner.history().mirroring().note_mirrored((position.version, position.time), through);
+            unsaved.extend(owner.history().mirroring().has_unsaved_mirroring().then_some(owner));
         }
-        join_all(unsaved.iter().take(MOST_SAVED).map(|owner| owner.history().save_mirrored())).await;
+        join_all(unsaved.iter().take(MOST_SAVED).map(|owner| owner.history().mirroring().save_mirrored()))
+            .await;
         unowned
     }
 }

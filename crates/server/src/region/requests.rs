@@ -118,7 +118,9 @@ impl<'a> RegionRequests<'a> {
     ) -> Result<Answer, Refusal> {
         let history = owner.history();
         match step {
-            Step::Lend => Ok(Answer::Checkpoint(history.lend_folded().await.map_err(refusal::of)?.encode())),
+            Step::Lend => Ok(Answer::Checkpoint(
+                history.checkpoints().lend_folded().await.map_err(refusal::of)?.encode(),
+            )),
             Step::Read { after, most_bytes, is_last } => {
                 owner
                     .served
@@ -147,14 +149,14 @@ impl<'a> RegionRequests<'a> {
             }
             Step::Promote => {
                 let mut owner = owner.clone();
-                if history.mirrored_through().is_some() {
+                if history.mirroring().mirrored_through().is_some() {
                     if self.region.ties().promotion.is_none() {
                         self.region.refresh().await?;
                     }
                     self.region.promote(&owner).await?;
                     owner = self.reopen(&owner).await?;
                 }
-                let last = owner.history().promoted_at();
+                let last = owner.history().mirroring().promoted_at();
                 Ok(Answer::Promoted(
                     last.map(|((version, time), through)| (Position { version, time }, through)),
                 ))

@@ -90,9 +90,9 @@ impl<'a> Source<'a> {
         let closed = self.close_time(group, Timestamp(if may_be_replaced { 0 } else { recent })).await?;
         let head = |owner: &Owner| {
             let (database, history) = (owner.ownership().listing.id, owner.history());
-            let (head, through) = history.close_for_mirror(closed);
-            let (position, policy) = (snapshot_of(&head).into(), history.policy_hash());
-            let is_current = owner.is_serving() && history.unless_superseded().is_ok();
+            let (head, through) = history.mirroring().close_for_mirror(closed);
+            let (position, policy) = (snapshot_of(&head).into(), history.mirroring().policy_hash());
+            let is_current = owner.is_serving() && history.checkpoints().unless_superseded().is_ok();
             is_current.then_some(Head { database, position, through, policy })
         };
         let owners = self.owners.serving();
@@ -146,7 +146,7 @@ impl<'a> Source<'a> {
                     break;
                 }
             }
-            through = Some(owner.history().close_for_mirror(closed).1);
+            through = Some(owner.history().mirroring().close_for_mirror(closed).1);
         }
         let answer = self.ship(owner, after, most_bytes.min(BATCH_BYTES), through).await;
         answer.map_err(|error| owner.reader().refusal(error))
@@ -184,9 +184,9 @@ impl<'a> Source<'a> {
             // An owner that has been deposed lacks commits too, and this fails for it.
             _ => return history.logged().await.map(|_| Answer::Diverged),
         };
-        let policy = history.policy_hash();
+        let policy = history.mirroring().policy_hash();
         let Some(Shipment { batch, bytes, head, has_more }) =
-            history.ship(base, page, most_bytes as usize, through).await?
+            history.mirroring().ship(base, page, most_bytes as usize, through).await?
         else {
             return Ok(Answer::Expired);
         };

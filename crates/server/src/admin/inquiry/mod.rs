@@ -103,7 +103,7 @@ async fn timeline(sight: Sight<'_>, times: Vec<Timestamp>) -> Result<Finding, Er
 }
 
 async fn prove(history: &History, version: Version) {
-    if let Ok(Err(error)) = tokio::time::timeout(PROOF_TIMEOUT, history.prove(version)).await {
+    if let Ok(Err(error)) = tokio::time::timeout(PROOF_TIMEOUT, history.proofs().prove(version)).await {
         tracing::debug!(%error, "listed commits without their digests");
     }
 }

@@ -205,7 +205,7 @@ async fn a_standby_that_has_followed_the_commit_store_back_to_an_old_copy_does_n
     use_for(20, &a, database).await;
     let copy = stores.commits.scan(all.clone(), usize::MAX).await.unwrap();
     commit_and_fold(&a, database, 1).await;
-    a.0.owner(database).unwrap().history().checkpoint().await.unwrap();
+    a.0.owner(database).unwrap().history().checkpoints().checkpoint().await.unwrap();
     use_for(20, &a, database).await;
 
     drop(a);

@@ -269,7 +269,7 @@ impl Decider<'_> {
             .reply
             .grant
             .as_deref()
-            .map_or(Ok(()), |grant| allow_reservation(grant, self.owner.history.date()))
+            .map_or(Ok(()), |grant| allow_reservation(grant, self.owner.history.times().date()))
     }
 
     /// Ends a reservation that has only just been granted.

@@ -128,7 +128,7 @@ impl State {
             Some(staged) => owner.uploads.note_saved(staged, shape.page_size),
             None => changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free))),
         }
-        let commit = Commit { version, time: owner.history.stamp(version), id, shape, checksum };
+        let commit = Commit { version, time: owner.history.times().stamp(version), id, shape, checksum };
         crate::clocks::witnesses::hear(&owner.history, &commit, &waiter.reply);
         let author = waiter.reply.author.clone();
         let receipt = Receipt {
