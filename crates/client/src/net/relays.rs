@@ -123,7 +123,7 @@ impl Relays {
             return Poll::Ready(None);
         }
         let state = lock(&self.state);
-        let (mut best, mut is_failing_over) = (None::<((usize, bool), Way)>, false);
+        let (mut best, mut is_failing_over) = (None::<((bool, usize, bool), Way)>, false);
         for relay in wanted(&state.ranked) {
             let Some(way) = self.way_if_ready(relay) else {
                 is_failing_over |= awaits_owner(relay.condition());
@@ -131,7 +131,10 @@ impl Relays {
                 continue;
             };
             let is_own = own.is_some_and(|own| Arc::ptr_eq(own, relay));
-            let cost = (way.link.calls() + if is_own { 0 } else { WORTH_A_CHANGE }, is_own);
+            // One thread may be waiting for a relay that has stopped. The rest must not all join it before that is found out.
+            let calls = way.link.calls();
+            let is_quiet = calls > 0 && way.link.heard().elapsed() > self.repeats.wait();
+            let cost = (is_quiet, calls + if is_own { 0 } else { WORTH_A_CHANGE }, is_own);
             if best.as_ref().is_none_or(|(least, _)| cost < *least) {
                 best = Some((cost, way));
             }

@@ -141,6 +141,20 @@ fn a_writer_leaves_a_silent_relay_and_gives_back_what_it_has_asked_for_there() {
 }
 
 #[test]
+fn a_new_transaction_keeps_away_from_a_relay_that_has_left_another_thread_waiting() {
+    let (remote, [silent, other, _owner]) = line();
+    silent.respond(None);
+    let request = <Request>::Transaction(DatabaseId(1), remote.handle, LOCK);
+    let _waiting = Call::send(remote.course.current().unwrap(), None, &request, &|| false).unwrap();
+    thread::sleep(SLICE);
+    remote.course.reconsider();
+    assert_eq!(
+        remote.course.link(&remote.network, &mut remote.network.deadline()).unwrap().address,
+        other.address
+    );
+}
+
+#[test]
 fn the_heartbeat_never_gives_a_lock_back_as_it_leaves_a_relay() {
     let (mut remote, [silent, ..]) = line();
     let link = remote.course.current().unwrap();
