@@ -152,6 +152,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Folds and merges as jobs for a relay](relay-jobs.md)
 - [The speed of the relayed path](relays-speed.md)
 - [Placing relays, and leading clients to them](placing-relays.md)
+- [Letting a busy database settle, and leaving busy hosts](settling.md)
 - [A purge succeeds only on what it knows](purges-that-know.md)
 - [Reading without owning](reading-without-owning.md)
 - [Serving only the last release](serving-only-the-last-release.md)

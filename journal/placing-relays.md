@@ -16,6 +16,8 @@ The owner keeps a *roster* in the commit store, and sends a letter to each serve
 
 ## How many
 
+These were the first rules. [settling.md](settling.md) has what real machines changed in them.
+
 Two once the owner's machine is half full, more whenever they are half full, and fewer after five minutes below a quarter. One more at a time was the first plan. But each step takes some 8 s to show
 in the reports, and the busiest database needs six to sixteen. So the count goes straight to what would leave them 40% full, and doubles if a relay is saturated, since its demand can't be seen then.
 
