@@ -353,3 +353,8 @@ nearly fill, with packs in a folder. Commit 4869a18.
 That `text-keys` run met a mistaken escalated lock ([journal/scheduling.md](scheduling.md)); an earlier one did 6,581/s.
 After the fix, two runs on the Intel machine gave 25,957 and 26,365/s with 1.2 and 1.3% aborts, and `fts5` 455 and 495/s
 with 1.7 and 1.6%.
+
+## The commits behind the manual's figures
+
+The manual names no commits. Until 0.2.0 is measured as a whole, its figures are of 5645dc8, with these exceptions: the rows `hot` and `saas-queues` and the one later run of `fleet` are of e512f36a,
+the lone writer and the three runs of `fleet` that catch up are of 450b43d9, and the frameworks' own transactions are of f854fcd6.

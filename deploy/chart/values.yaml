@@ -1,4 +1,4 @@
-# The first five have no default. docs/containers.md says how to make each.
+# The first five have no default. docs/deploy.md says how to make each.
 
 # Where you have pushed the image of scripts/build-image, with its tag.
 image: ""
