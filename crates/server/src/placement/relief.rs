@@ -25,9 +25,11 @@ const BRIMFUL: f32 = 0.95;
 /// An owner with relays that has been strained for so long may have a slow machine, and its best relay's is worth one try.
 const LASTING: Duration = Duration::from_secs(15);
 /// A database that takes less of a machine does not disturb it.
-const NEGLIGIBLE: f32 = 0.005;
+const NEGLIGIBLE: f32 = 0.01;
+/// Nor does any, while the owner of a database with relays is no fuller than this. Each move stalls its clients.
+const AT_EASE: f32 = 0.4;
 /// What counts for and against a server, each as if it were so much fuller.
-const IS_WARM: f32 = -0.15;
+const IS_WARM: f32 = -0.3;
 const IS_BESIDE_LEADER: f32 = 0.2;
 const IS_IN_OTHER_CELL: f32 = 0.25;
 const HAS_RIVAL: f32 = 0.3;
@@ -90,6 +92,9 @@ impl<'a> Round<'a> {
                     && it.cores >= NEGLIGIBLE * here.cores()
             };
             for demand in Vec::from_iter(self.settled_on(from, UNTIL_MEASURED).filter(is_in_the_way)) {
+                if self.accounts[from].fullness() <= AT_EASE {
+                    break;
+                }
                 let to = self.taker_for(demand, from, 1.0, ROOMY).filter(|_| self.has_budget(from));
                 if let Some(to) = to.filter(|to| {
                     !self.accounts[*to].server.shares_cores_with(here)

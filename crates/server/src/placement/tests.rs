@@ -145,6 +145,7 @@ fn relay(address: &str, database: u64, cores: f32) -> Server {
 fn a_database_with_relays_has_its_machine_to_itself_and_tries_one_other_if_that_stays_full() {
     let pool = |owner| [owner, relay("r", 50, 0.3), server("b", 1.0, &[])];
     assert_eq!(steps(&pool(server("a", 1.0, &[0.5, 0.1]))), ["10 to b: MakingRoom"]);
+    assert_eq!(steps(&pool(server("a", 2.0, &[0.5, 0.1]))), NONE);
 
     for (has_strained, moves) in [(None, 1), (Some(1.0), 0)] {
         let (mut plan, full) =
