@@ -64,6 +64,22 @@ pub mod silence {
     pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
 }
 
+/// Silent holders of ids behind whom a crowd waits. journal/relays-speed.md says where the values come from.
+pub mod stragglers {
+    use super::Duration;
+
+    /// So many holders of later ids must be waiting to commit.
+    pub const CROWD: usize = 8;
+    /// One is waited for this many times as long as writers are usually silent, and at least for the `--turn-lease`.
+    pub const USUAL_SILENCES: u32 = 3;
+    /// So many commits pay for passing one, which keeps the losses under 1.6%. No more than the second number are saved up.
+    pub const COMMITS_FOR_EACH: u32 = 64;
+    pub const MOST_SAVED: u32 = 16;
+    /// One in so many is given the time to send a heartbeat, whose first comes after 200 ms at the latest.
+    pub const ONE_IN: u32 = 4;
+    pub const UNTIL_HEARTBEAT: Duration = Duration::from_millis(250);
+}
+
 /// How many writers a database takes in at once. journal/thousand-machines.md says where the values come from.
 pub mod intake {
     use super::Duration;

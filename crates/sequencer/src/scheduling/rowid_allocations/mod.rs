@@ -129,7 +129,7 @@ impl RowidAllocations {
     fn followers_of(&self, writer: WriterId) -> HashSet<WriterId> {
         let (mut followers, mut unvisited) = (HashSet::default(), vec![writer]);
         while let Some(leader) = unvisited.pop() {
-            let next = self.lines_of(leader).filter_map(|line| line.next_after(leader));
+            let next = self.lines_of(leader).filter_map(|line| line.behind(leader).next());
             unvisited.extend(next.filter(|other| followers.insert(*other)));
         }
         followers
@@ -350,6 +350,11 @@ impl RowidAllocations {
     /// Those who have earlier allocations in a table than a writer has, the nearest first.
     pub fn ahead_of(&self, writer: WriterId, table: PageNo) -> impl Iterator<Item = WriterId> {
         self.lines.get(&table).into_iter().flat_map(move |line| line.ahead_of(writer)).flatten()
+    }
+
+    /// Those who have later allocations than a writer, in any of its tables.
+    pub fn behind(&self, writer: WriterId) -> impl Iterator<Item = WriterId> {
+        self.lines_of(writer).flat_map(move |line| line.behind(writer))
     }
 
     pub fn share_a_line(&self, writer: WriterId, other: WriterId) -> bool {
