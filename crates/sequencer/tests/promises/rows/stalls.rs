@@ -170,3 +170,83 @@ fn a_crowd_soon_passes_a_frozen_holder_of_ids_but_a_slow_one_still_gets_through(
     assert_eq!(awaited, [false, false, false, true]);
     assert!((25..29).all(|holder| !is_awaited_by_crowd(&mut db, holder, 0, 8 * LEASE)));
 }
+
+/// Bookings at 700 a second from 20 machines, five of which keep freezing. It prints what the line of ids costs them.
+#[test]
+fn model_of_frozen_machines() {
+    let knob = |name: &str| std::env::var(name).unwrap().parse::<u64>().unwrap();
+    let (mut rng, span) = (fastrand::Rng::with_seed(knob("SEED")), 40_000usize);
+    let mut frozen = vec![vec![false; span + 9000]; 20];
+    for machine in &mut frozen[..knob("FROZEN") as usize] {
+        let mut at = 0;
+        while at < span {
+            at += (-50.0 * rng.f64().ln()) as usize + 1;
+            let normal = (-2.0 * rng.f64().ln()).sqrt() * (6.283 * rng.f64()).cos();
+            let length = (15.0 * (1.3 * normal).exp()).min(900.0) as usize;
+            machine[at..at + length].fill(true);
+            at += length;
+        }
+    }
+    struct Job { came: usize, machine: usize, hot: Option<i64>, step: u8, due: Option<usize>, losses: u8, began: usize, id: i64 }
+    let (mut db, mut jobs, mut next) = (Database::with_wide_window(1..=0), std::collections::BTreeMap::<Writer, Job>::new(), 1);
+    let (mut took, mut losses, mut writing) = (Vec::new(), 0, (Vec::<Effects>::new(), Vec::<(usize, usize)>::new()));
+    let mut ordered = Vec::new();
+    for now in 0..span + 8000 {
+        db.now += STEP;
+        for _ in 0..2 {
+            if now < span && rng.f64() < 0.35 {
+                let hot = Some(rng.i64(1..=6)).filter(|_| rng.f64() < knob("HOT") as f64 / 100.0);
+                jobs.insert(next, Job { came: now, machine: rng.usize(..20), hot, step: 0, due: Some(now), losses: 0, began: now, id: 0 });
+                next += 1;
+            }
+        }
+        jobs.retain(|&writer, job| {
+            let is_frozen = frozen[job.machine][now];
+            if !is_frozen && job.step > 0 && now - job.began > 100 && (now + 5 * job.machine) % 100 == 0 {
+                db.sequencer.note_heartbeat(id(writer), db.now);
+            }
+            match job.due {
+                Some(due) if due <= now && !is_frozen => {
+                    job.due = None;
+                    job.step += 1;
+                    match job.step {
+                        1 => (job.began = now, db.retry(writer, job.losses)).1,
+                        2 => _ = job.hot.map(|key| db.lock(writer, key..=key, LockMode::Exclusive)),
+                        3 => _ = db.allocation(writer, ORDERS, AllocationKind::InOrder, Some(1)),
+                        _ => _ = db.commit(writer, insert(ORDERS, job.id)),
+                    }
+                }
+                _ => {}
+            }
+            if job.due.is_none() {
+                match db.outcome(writer) {
+                    Waiting => return true,
+                    Committed => return (ordered.push((job.came, job.machine)), false).1,
+                    Lost => (job.step, job.losses, losses) = (0, job.losses + 1, losses + 1),
+                    After(max) => job.id = max,
+                    _ => {}
+                }
+                job.due = Some(now + rng.usize(7..=11));
+            }
+            true
+        });
+        if now % knob("LOG") as usize == 0 {
+            for effects in std::mem::take(&mut writing.0) {
+                db.past.append(&effects);
+                db.sequencer.saved(effects.version, db.now);
+            }
+            took.extend(writing.1.iter().filter(|it| it.0 > 5000).map(|&(came, machine)| (now - came, machine)));
+            writing = (std::mem::take(&mut db.log), std::mem::take(&mut ordered));
+        }
+        if now % 10 == 0 {
+            db.sequencer.tick(db.now);
+        }
+        while let Some((writer, answer)) = db.sequencer.poll(&db.past, db.now) {
+            db.note(writer, answer);
+        }
+    }
+    took.sort();
+    let sound: Vec<_> = took.iter().filter(|it| it.1 >= 5).map(|it| it.0).collect();
+    println!("MODEL all p50 {} p99 {}; sound p50 {} p99 {} max {}; lost {:.2}% left {}", took[took.len() / 2].0, took[took.len() * 99 / 100].0,
+        sound[sound.len() / 2], sound[sound.len() * 99 / 100], sound[sound.len() - 1], 100.0 * losses as f64 / next as f64, jobs.len());
+}
