@@ -34,7 +34,6 @@ impl Stragglers {
 
 impl Scheduler {
     pub(super) fn pass_stragglers(&mut self, now: Instant) {
-        if std::env::var_os("OFF").is_some() { return; }
         let least = self.lease.max(self.usual_silence * USUAL_SILENCES);
         for id in self.find(|_, writer| writer.silence(now) > least) {
             let Some(patience) = self.stragglers.patience(least) else { return };
@@ -45,7 +44,7 @@ impl Scheduler {
             }
             if !writer.may_be_alive && writer.last_heartbeat <= heard {
                 // A slow writer that tries again on a new connection looks the same, until its first heartbeat comes.
-                self.stragglers.count = (self.stragglers.count + 1) % std::env::var("ONE").map_or(ONE_IN, |it| it.parse().unwrap());
+                self.stragglers.count = (self.stragglers.count + 1) % ONE_IN;
                 if self.stragglers.count == 0 {
                     self.writers.entry(id).and_modify(|it| it.may_be_alive = true);
                     continue;

@@ -135,7 +135,7 @@ impl Database {
         while let Some((writer, answer)) = self.sequencer.poll(&self.past, self.now) {
             self.note(writer, answer);
         }
-        if std::env::var_os("SEED").is_none() { self.sequencer.check_invariants(); }
+        self.sequencer.check_invariants();
     }
 
     fn note(&mut self, writer: Writer, answer: Answer) {
