@@ -27,7 +27,7 @@ impl Stragglers {
     }
 
     /// It grows as the credit falls, so that what is left goes to the longest stalls. `None` if there is too little.
-    fn patience(&self, least: Duration) -> Option<Duration> {
+    fn time_allowed(&self, least: Duration) -> Option<Duration> {
         (self.credit >= COMMITS_FOR_EACH).then(|| least * MOST_CREDIT / self.credit)
     }
 }
@@ -36,10 +36,10 @@ impl Scheduler {
     pub(super) fn pass_stragglers(&mut self, now: Instant) {
         let least = self.lease.max(self.usual_silence * USUAL_SILENCES);
         for id in self.find(|_, writer| writer.silence(now) > least) {
-            let Some(patience) = self.stragglers.patience(least) else { return };
+            let Some(time_allowed) = self.stragglers.time_allowed(least) else { return };
             let writer = &self.writers[&id];
             let State::Running { heard } = writer.state else { continue };
-            if now <= heard + patience || !self.is_straggler(id, writer) {
+            if now <= heard + time_allowed || !self.is_straggler(id, writer) {
                 continue;
             }
             if !writer.may_be_alive && writer.last_heartbeat <= heard {
