@@ -186,11 +186,6 @@ impl Follower {
         self.copies.layers.retain(|_, task| task.is_some());
     }
 
-    /// Whether the owner is waiting for a step. Asking costs a third of what a step does.
-    pub async fn is_awaited(&self) -> Result<bool, Error> {
-        Ok(!self.store.scan_keys(self.keys.announcements(), 1).await?.is_empty())
-    }
-
     /// What it has read, once it has caught up. They follow each later step, and a takeover.
     pub fn versions(&self) -> Option<&Arc<Versions>> {
         self.versions.as_ref()

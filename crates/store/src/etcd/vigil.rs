@@ -5,6 +5,7 @@
 //! show that it is still the same process.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -143,10 +144,12 @@ impl Vigil {
     /// The same, and connects to the members that have restarted. Called often, this makes a rolling restart no break.
     pub async fn reconnect(&self) -> Result<u64, StoreError> {
         let old = self.watch.lock().clone();
+        let standing = AtomicUsize::new(0);
         let renew = async |(place, new): (usize, Arc<Channel>)| {
             if let Some(Some(kept)) = old.connections.get(place)
                 && kept.stands(TO_CONNECT).await
             {
+                standing.fetch_add(1, Relaxed);
                 return None;
             }
             Connection::make(new).await
@@ -154,7 +157,7 @@ impl Vigil {
         let members = Channel::for_group(&self.urls, "", &Credentials::from_env())?;
         let renewed = join_all(members.into_iter().enumerate().map(renew)).await;
         // Only now, or the break could lie between this and the new connections.
-        let is_unbroken = old.is_unbroken().await;
+        let is_unbroken = standing.into_inner() == renewed.len() || old.is_unbroken().await;
         if !is_unbroken && renewed.iter().all(Option::is_none) {
             // The group may only be paused or cut off, and then the old connections will answer again.
             return Err(StoreError::Unreached("no member of etcd answers and has a leader".into()));

@@ -13,8 +13,9 @@ use crate::MAX_WRITE_OPS;
 use crate::etcd::wire::{RequestOp, TxnRequest};
 
 const MOST_BYTES: usize = 1 << 20;
-/// Nobody can tell how much a read will bring.
 const MOST_READS: usize = 256;
+/// A scan of values counts as so many reads. It may bring megabytes, for which the whole batch waits.
+const READS_IN_A_SCAN: usize = 8;
 
 #[derive(Debug, PartialEq)]
 pub enum Fit {
@@ -50,7 +51,9 @@ impl Keys {
         self.guarded.extend(request.compare.iter().map(|it| it.key.clone()));
         self.ops += request.compare.len() + request.success.len();
         for RequestOp { range, put, delete_range, txn } in &request.success {
-            self.reads += usize::from(range.is_some());
+            self.reads += range
+                .as_ref()
+                .map_or(0, |it| if it.range_end.is_empty() || it.keys_only { 1 } else { READS_IN_A_SCAN });
             self.put.extend(put.iter().map(|it| it.key.clone()));
             self.deleted.extend(delete_range.iter().map(|it| it.key.clone()..it.range_end.clone()));
             txn.iter().for_each(|nested| self.add(nested));

@@ -1,7 +1,7 @@
 //! A server's way into the funnel of one member. It is used only while that is known to answer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -33,6 +33,8 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 pub struct Entrance {
     funnel: Channel,
     is_open: AtomicBool,
+    /// How many connections to the member had been made by the last check. After another, ours may be to a machine that has restarted.
+    checked_at: AtomicU64,
     closed: Notify,
     is_being_checked: AtomicBool,
     grace: Backoff,
@@ -47,10 +49,10 @@ impl Entrance {
     }
 
     fn new(url: &str, credentials: &Credentials) -> Result<Arc<Self>, StoreError> {
-        let (is_open, closed, is_being_checked) = Default::default();
+        let (is_open, checked_at, closed, is_being_checked) = Default::default();
         let (funnel, grace) = (Channel::new(url, credentials)?, Backoff::new(SHORTEST_GRACE, LONGEST_GRACE));
         let rest = Backoff::new(SHORTEST_REST, LONGEST_REST);
-        Ok(Arc::new(Self { funnel, is_open, closed, is_being_checked, grace, rest }))
+        Ok(Arc::new(Self { funnel, is_open, checked_at, closed, is_being_checked, grace, rest }))
     }
 
     /// `None` if the member itself is to be called, since the request has not got to it or is only a read.
@@ -61,7 +63,7 @@ impl Entrance {
         request: &TxnRequest,
     ) -> Option<Result<TxnResponse, Failure>> {
         let (closed, port) = (self.closed.notified(), member.address.rsplit(':').next()?.parse().ok()?);
-        if !self.is_open.load(SeqCst) {
+        if !self.is_open.load(SeqCst) || self.checked_at.load(SeqCst) != member.connections_made() {
             self.check(member);
             return None;
         } else if !is_wanted(request) {
@@ -96,7 +98,7 @@ impl Entrance {
         }
         let (check, member) = (Check(self.clone()), member.clone());
         tokio::spawn(async move {
-            let this = &*check.0;
+            let (this, connections) = (&*check.0, member.connections_made());
             let overtake = async {
                 sleep(HEAD_START).await;
                 if this.is_open.load(SeqCst) && member.call(&StatusRequest {}).await.is_ok() {
@@ -113,6 +115,7 @@ impl Entrance {
                 never = overtake => never,
             };
             this.set_open(answers);
+            this.checked_at.store(connections, SeqCst);
             sleep(if answers { this.rest.current() } else { REST_AFTER_FAILURE }).await;
             this.rest.double();
         });
