@@ -17,7 +17,7 @@ use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Clock, Options};
 use pagefold_protocol::{ProtocolVersion, Refusal};
-use pagefold_store::PackStore;
+use pagefold_store::{PackStore, unhurried};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{Instrument, debug_span};
@@ -293,14 +293,14 @@ impl Node {
             ("action_log", self.actions.keep_archiving().boxed()),
             ("tick", self.keep_ticking().boxed()),
             ("recent_changes", recent_changes::keep_bounding(owners).boxed()),
-            ("heartbeat", self.keep_reporting().boxed()),
+            ("heartbeat", unhurried(self.keep_reporting()).boxed()),
             ("news", self.heartbeat.keep_telling_news(|| self.standbys.follows()).boxed()),
             ("headroom", self.heartbeat.keep_measuring(relayed).boxed()),
-            ("planner", self.planner.keep_planning(archive.pack_store()).boxed()),
+            ("planner", unhurried(self.planner.keep_planning(archive.pack_store())).boxed()),
             ("arrivals", keep_reading_arrivals(groups, owners).boxed()),
             ("orphans", self.keep_patrolling().boxed()),
             ("logs", self.keep_logs_moving().boxed()),
-            ("witness", self.seeder.keep_watching(self.members.home.number == 0).boxed()),
+            ("witness", unhurried(self.seeder.keep_watching(self.members.home.number == 0)).boxed()),
             (
                 "echoes",
                 crate::provenance::echoes::keep_complete(
@@ -311,17 +311,17 @@ impl Node {
                 .boxed(),
             ),
             ("appointments", keep_standbys(&self.handovers).boxed()),
-            ("announcements", self.standbys.keep_looking().boxed()),
+            ("announcements", unhurried(self.standbys.keep_looking()).boxed()),
             ("relays", keep_relays(&self.handovers, &self.rosters).boxed()),
-            ("letters", keep_reading_letters(&self).boxed()),
+            ("letters", unhurried(keep_reading_letters(&self)).boxed()),
             ("release_requests", keep_answering_release_requests(&self).boxed()),
-            ("watermarks", watermarks.keep_raising().boxed()),
+            ("watermarks", unhurried(watermarks.keep_raising()).boxed()),
             ("recoveries", keep_listening(groups, archive, owners).boxed()),
             ("region", self.region.keep_watching(&self.members.home).boxed()),
             ("ties", KeptTies::of(&self).keep_ties_stored().boxed()),
             ("restarts", self.restarts.keep_watching(may_take_over_in).boxed()),
             ("contact", Contacts::of(&self).keep_contact().boxed()),
-            ("suspensions", Suspensions::of(&self).keep_to_suspensions().boxed()),
+            ("suspensions", unhurried(Suspensions::of(&self).keep_to_suspensions()).boxed()),
             ("space", CellSpace::of(&self).keep_sampling_space().boxed()),
             ("late_copies", keep_deleting_late_copies(archive, self.members.home.number).boxed()),
             ("caches", Caches::of(&self).keep_cache_noted().boxed()),

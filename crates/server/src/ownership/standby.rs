@@ -16,6 +16,7 @@ use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Feed, Follower, Pace, await_followers, in_spare_time};
 use pagefold_protocol::Refusal;
+use pagefold_store::unhurried_if;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -320,7 +321,8 @@ impl Standbys {
             if followed.is_summoned.swap(false, Relaxed) {
                 follower.check_copies();
             }
-            match follower.step().await {
+            let is_routine = duty != Duty::Succeed && followed.is_warm.load(Relaxed);
+            match unhurried_if(is_routine, follower.step()).await {
                 Ok(_) if followed.is_summoned.load(Relaxed) => {}
                 Ok(true) if !followed.is_warm.swap(true, Relaxed) => {
                     closely_until = Instant::now() + FOLLOW_CLOSELY_FOR;
@@ -414,10 +416,10 @@ impl Standbys {
             {
                 *last_record = None;
             }
-            match self
-                .answer(group, database, followed.is_warm.load(Relaxed), is_watched(), last_record)
-                .await
-            {
+            let is_routine = is_quiet && last_record.is_some();
+            let answer =
+                self.answer(group, database, followed.is_warm.load(Relaxed), is_watched(), last_record);
+            match unhurried_if(is_routine, answer).await {
                 Ok(Outlook::Due) => return true,
                 Ok(Outlook::Dismissed) => _ = dismissed_at.get_or_insert_with(Instant::now),
                 // While the store is away, a takeover is as likely as it will ever be.

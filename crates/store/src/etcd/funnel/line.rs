@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::batch::{Batch, Fit};
 use crate::etcd::channel::{CALL_LIMIT, Channel, Failure};
 use crate::etcd::wire::{TxnRequest, TxnResponse};
+use crate::hurry;
 
 /// A call holds up the next for no longer. One that an election has dropped gets no answer for seconds.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
@@ -28,6 +29,8 @@ struct Waiting {
     request: TxnRequest,
     /// The connection that is known to lead to the caller's group.
     connection: u64,
+    /// When it starts a call, if no other has.
+    due: Instant,
     clashes: u8,
     reply: oneshot::Sender<Outcome>,
 }
@@ -40,9 +43,10 @@ impl Line {
     }
 
     /// Sends a request once at most, and not at all if this is dropped while it waits.
-    pub async fn call(&self, request: TxnRequest, connection: u64) -> Outcome {
+    pub async fn call(&self, request: TxnRequest, connection: u64, may_wait: bool) -> Outcome {
+        let due = Instant::now() + if may_wait { hurry::LONGEST_WAIT } else { Duration::ZERO };
         let (reply, outcome) = oneshot::channel();
-        _ = self.0.send(Waiting { request, connection, clashes: 0, reply });
+        _ = self.0.send(Waiting { request, connection, due, clashes: 0, reply });
         outcome.await.unwrap_or_else(|_| Err(Failure::InDoubt("its funnel has stopped".into())))
     }
 }
@@ -56,13 +60,21 @@ impl Waiting {
 async fn run(member: Arc<Channel>, mut arrivals: mpsc::UnboundedReceiver<Waiting>) {
     let mut waiting = VecDeque::new();
     loop {
-        if waiting.is_empty() {
-            let Some(first) = arrivals.recv().await else { return };
-            waiting.push_back(first);
+        let mut due = waiting.iter().map(|it: &Waiting| it.due).min();
+        while due.is_none_or(|due| Instant::now() < due) {
+            tokio::select! {
+                biased;
+                next = arrivals.recv() => {
+                    let Some(next) = next else { return };
+                    due = Some(due.map_or(next.due, |due| due.min(next.due)));
+                    waiting.push_back(next);
+                }
+                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
+            }
         }
         waiting.extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
         let batch = gather(&mut waiting, &member);
-        let crowd = batch.len().saturating_sub(FEW) as u32;
+        let crowd = batch.iter().filter(|it| it.due <= Instant::now()).count().saturating_sub(FEW) as u32;
         if !batch.is_empty() {
             _ = timeout(LONGEST_WAIT, tokio::spawn(send(member.clone(), batch))).await;
         }

@@ -36,6 +36,8 @@ const LARGEST_REQUEST: usize = 128 << 10;
 /// The headers that name the member's port, and the id of the group that the caller expects there.
 const PORT: &str = "member-port";
 const GROUP: &str = "group-id";
+/// This one is 1 for a caller that is [in no hurry](crate::unhurried).
+const MAY_WAIT: &str = "may-wait";
 /// Those who have proved nothing yet get this many sockets, for this long.
 const MOST_HANDSHAKES: usize = 256;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
@@ -163,7 +165,10 @@ impl Shared {
         if number(GROUP) != Some(group) {
             return Err(decline("its member is of another group"));
         }
-        if is_read(&request) { &member.reads } else { &member.writes }.call(request, connection).await
+        match is_read(&request) {
+            true => member.reads.call(request, connection, number(MAY_WAIT) == Some(1)).await,
+            false => member.writes.call(request, connection, false).await,
+        }
     }
 
     fn member(&self, port: u16) -> Option<Arc<Member>> {
