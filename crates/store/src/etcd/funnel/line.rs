@@ -1,9 +1,10 @@
-//! The reads, or the writes, that wait for one member. All that came during one call go in the next.
+//! The reads, or the writes, that wait for one member. All that have come since one call began go in the next.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -14,6 +15,8 @@ use crate::hurry;
 
 /// A call holds up the next for no longer. One that an election has dropped gets no answer for seconds.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
+/// Calls that overlap begin at least this far apart.
+const SHORTEST_WAIT: Duration = Duration::from_millis(4);
 /// After a call, the line rests this long for each request in it beyond the first few. A lone caller never waits for that.
 const REST_FOR_A_REQUEST: Duration = Duration::from_micros(500);
 const FEW: usize = 2;
@@ -22,6 +25,15 @@ const LONGEST_REST: Duration = Duration::from_millis(3);
 const MOST_CLASHES: u8 = 2;
 
 type Outcome = Result<TxnResponse, Failure>;
+
+/// When a line may start a call beside one that is under way.
+#[derive(Clone, Copy)]
+pub enum Overlap {
+    /// Only if that is overdue.
+    None,
+    /// Half way through a usual one. A log writes again just after its answer, and would otherwise always miss a call.
+    Half,
+}
 
 pub struct Line(mpsc::UnboundedSender<Waiting>);
 
@@ -36,9 +48,9 @@ struct Waiting {
 }
 
 impl Line {
-    pub fn start(member: Arc<Channel>) -> Self {
+    pub fn start(member: Arc<Channel>, overlap: Overlap) -> Self {
         let (sender, arrivals) = mpsc::unbounded_channel();
-        tokio::spawn(run(member, arrivals));
+        tokio::spawn(run(member, overlap, arrivals));
         Self(sender)
     }
 
@@ -57,8 +69,8 @@ impl Waiting {
     }
 }
 
-async fn run(member: Arc<Channel>, mut arrivals: mpsc::UnboundedReceiver<Waiting>) {
-    let mut waiting = VecDeque::new();
+async fn run(member: Arc<Channel>, overlap: Overlap, mut arrivals: mpsc::UnboundedReceiver<Waiting>) {
+    let (mut waiting, usual) = (VecDeque::new(), Arc::new(Mutex::new(Duration::ZERO)));
     loop {
         let mut due = waiting.iter().map(|it: &Waiting| it.due).min();
         while due.is_none_or(|due| Instant::now() < due) {
@@ -75,10 +87,20 @@ async fn run(member: Arc<Channel>, mut arrivals: mpsc::UnboundedReceiver<Waiting
         waiting.extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
         let batch = gather(&mut waiting, &member);
         let crowd = batch.iter().filter(|it| it.due <= Instant::now()).count().saturating_sub(FEW) as u32;
-        if !batch.is_empty() {
-            _ = timeout(LONGEST_WAIT, tokio::spawn(send(member.clone(), batch))).await;
+        if batch.is_empty() {
+            continue;
         }
-        if crowd > 0 {
+        let wait = match overlap {
+            Overlap::None => LONGEST_WAIT,
+            Overlap::Half => (*usual.lock() / 2).max(SHORTEST_WAIT),
+        };
+        let (call, usual, began) = (send(member.clone(), batch), usual.clone(), Instant::now());
+        let call = tokio::spawn(async move {
+            call.await;
+            let mut usual = usual.lock();
+            *usual = (*usual * 7 + began.elapsed().min(2 * LONGEST_WAIT)) / 8;
+        });
+        if timeout(wait, call).await.is_ok() && crowd > 0 {
             sleep(LONGEST_REST.min(REST_FOR_A_REQUEST * crowd)).await;
         }
     }

@@ -25,7 +25,7 @@ use tokio_rustls::TlsAcceptor;
 
 pub(super) use self::entrance::Entrance;
 pub use self::entrance::FUNNELS;
-use self::line::Line;
+use self::line::{Line, Overlap};
 use super::Credentials;
 use super::channel::{Channel, Failure, NOT_SENT, PREFIX_BYTES, Socket, WINDOW_BYTES, frame};
 use super::wire::{Request, StatusRequest, TxnRequest, TxnResponse};
@@ -177,7 +177,7 @@ impl Shared {
             return Some(member.clone());
         }
         let channel = Arc::new(Channel::new(&(self.url_at)(port)?, &self.credentials).ok()?);
-        let [reads, writes] = [(); 2].map(|()| Line::start(channel.clone()));
+        let [reads, writes] = [Overlap::None, Overlap::Half].map(|it| Line::start(channel.clone(), it));
         let member = Member { channel, heard: Default::default(), reads, writes };
         Some(members.entry(port).or_insert(member.into()).clone())
     }
