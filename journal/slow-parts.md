@@ -173,3 +173,21 @@ Its supervisor now looks twice a second. If the leader has had writes waiting fo
 - **A hand-over can't work,** since it first needs the successor to catch up. To pause the process would work, but a restart already has its rules.
 - **Only while both others are well,** or the member could not come back.
 - **Once a minute at most.** A write of megabytes over a very slow link looks the same, and must get through in the end.
+
+## After those changes
+
+One run at db974ae9, without link-time optimization, on a host with a load of 50 to 150. It offered the same 2,300 a second, and all answers were right. It shows the order of events, and is no measure against the bounds.
+
+| fault | longest wait, s | what the logs show |
+| --- | --- | --- |
+| owner paused | 1.10 | The takeover came after 0.6 s. |
+| no client hears the owner | 1.79 | It was released after 1.0 s. On that host it had taken 9.4 s before. |
+| owner hears no client | 2.22 | It was released after 0.9 s. |
+| the leader's flushes take 100 ms | 1.69 | It stepped down after 0.7 s. |
+| 5,000 new clients | 1.81 | They were served in 13.8 s. Before, at only 1,500 a second, that took 14.0 s and the others waited 5.5 s. |
+| rolling restart | 3.31 | It took 217 s, against 105 s on the idle machine. The lower priority of Ceph's commands may be part of that. |
+
+No failover landed beside etcd's leader, and no database went back to the server that had failed it.
+
+**What is left is the time to decide.** The grace period is four times the worst lag of any thread that serves requests, and a busy owner's own folds raise that. But renewals have a thread of their own.
+The commit "Try a grace period that follows only the renewing thread's lag" has that behind a switch. It was not merged, since nothing has yet shown that it causes no needless failovers.
