@@ -16,7 +16,11 @@ Drizzle and Prisma. The hard part is that one process holds many tenants' SQLite
 
 **One call of a function can't be interrupted.** `ltrim` of two 60 KB texts took 11 s under a limit of 3, and its time grows with the square. The console has a process for each query for that reason, which 20,000 reads a
 second rule out. A process for each tenant would cure it, at one more hop, and is untried. So is a rewrite of the five or six quadratic functions, which must match SQLite's to the byte. A thread's
-priority can be lowered, but not raised again without privilege. For now the caller is answered, the tenant's share of streams bounds the harm, and the manual says so.
+priority can be lowered, but not raised again without privilege. The caller is answered, and the tenant's share of streams bounds the harm.
+
+So the searches are now bounded beforehand. `instr`, `replace`, `unhex` and the trims refuse two texts whose lengths multiply to over 2³², and a second connection makes SQLite's own call, so that nothing has to match
+to the byte. That costs 0.75 µs a call in a debug build, and the extension sees an application's function in them. `LIKE` and `GLOB` get SQLite's own limit on a pattern. `ltrim` took 3.3 ns and `LIKE` 1.1 ns for each unit of
+the product, which makes 14 and 18 s at the limits. **This cures accidents, and not ill will:** SQLite looks for an interruption only between rows, so thousands of slow calls in one row still run on, as does `json_patch`.
 
 ## Never a false "nothing was saved"
 
@@ -44,6 +48,10 @@ PyPI's `libsql-client` and `django-libsql-backend` speak only version 1 over HTT
 
 `tests/scenarios/gateway/quayline_through_kills.py` replays every answer on a local SQLite. With `KILLS=100` it had 5,619 confirmed, 813 refused and 175 unknown transactions, and no answer differed. Its owner is one server that
 restarts, and not a cluster that fails over. A build without the reset of the counters, the interruption of a large answer and the unknown outcome failed three of the scripts.
+
+Independent trials ran the same replay on three servers and three members of etcd, with six kills and six pauses of the owner and six SIGTERMs of the gateway: 6,723 confirmed, 361 refused, 5 unknown, and no answer differed.
+The past of forks across scopes, sources and names with odd encodings, expired tokens and an operator's token file leaked nothing. But a text was charged only after it had become JSON, so 15 MB of NULs took 170 MB
+under a limit of 32. A long one is now measured first.
 
 ## Speed
 

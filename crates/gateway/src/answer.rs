@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use rusqlite::Row;
+use rusqlite::types::ValueRef;
 use serde::Serialize;
 
 use crate::failure::{Failure, Kind};
@@ -16,6 +17,7 @@ const MOST_BYTES: usize = 32 << 20;
 const COPIES: usize = 3;
 /// About what a statement's result takes beside its rows and columns.
 const RESULT_BYTES: usize = 100;
+const LONG_TEXT: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 pub enum Form {
@@ -105,11 +107,17 @@ impl Rows {
     pub fn push(&mut self, row: &Row<'_>, room: &mut Room) -> Result<(), Failure> {
         let (lines, mut start) = (&mut self.lines, b'[');
         for column in 0..row.as_ref().column_count() {
+            let value = row.get_ref(column).map_err(|why| Kind::NoMemory.because(why))?;
+            // As JSON a text may be six times as long, so a long one's room is taken before it is written.
+            let mut foreseen = Length(0);
+            if matches!(value, ValueRef::Text(text) if text.len() > LONG_TEXT) {
+                value::write(&mut foreseen, value).expect("it only counts");
+                room.take(foreseen.0)?;
+            }
             let before = lines.len();
             lines.push(std::mem::replace(&mut start, b','));
-            let value = row.get_ref(column).map_err(|why| Kind::NoMemory.because(why))?;
             value::write(lines, value).expect("a vector takes all");
-            room.take(lines.len() - before)?;
+            room.take(lines.len() - before - foreseen.0)?;
         }
         lines.extend(b"]\n");
         room.take(2)
@@ -128,6 +136,20 @@ impl Rows {
         write!(out, r#"{{"cols":{},"rows":"#, self.columns)?;
         write_list(out, self.lines(), Write::write_all)?;
         self.write_end(out)
+    }
+}
+
+/// Counts the bytes that are written to it.
+struct Length(usize);
+
+impl Write for Length {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

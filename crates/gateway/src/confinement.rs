@@ -39,6 +39,7 @@ pub fn confine(db: &mut Connection) -> rusqlite::Result<Arc<AtomicBool>> {
     db.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     db.set_limit(Limit::SQLITE_LIMIT_WORKER_THREADS, 0)?;
     db.set_limit(Limit::SQLITE_LIMIT_LENGTH, LONGEST_VALUE)?;
+    crate::searches::bound(db)?;
     let has_refused = Arc::new(AtomicBool::new(false));
     let flag = has_refused.clone();
     db.authorizer(Some(move |context: AuthContext<'_>| {

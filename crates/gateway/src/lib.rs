@@ -9,7 +9,7 @@
 //! | `service` | Gives it a thread and its time. `opening` gives it a connection, if there is no spare one. |
 //! | `streams` | Finds its stream by the baton, or lets a new one in, and ends those that are abandoned. |
 //! | `stream`, `batch` | Carry out its parts, and repeat a whole transaction that has lost. |
-//! | `connection` | Runs a statement, within `confinement`, `memory` and `alarm`. |
+//! | `connection` | Runs a statement, within `confinement`, `searches`, `memory` and `alarm`. |
 //! | `answer`, `value`, `failure` | Write what came of it. |
 //!
 //! `management` creates, forks and drops databases.
@@ -29,6 +29,7 @@ mod management;
 mod memory;
 mod opening;
 mod request;
+mod searches;
 mod service;
 mod stream;
 mod streams;

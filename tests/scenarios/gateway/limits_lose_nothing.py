@@ -40,6 +40,19 @@ other.once(hoard)
 first.send(CLOSE)
 second.once(hoard)
 
+# This text would take 96 MB as JSON.
+process = gateway()
+
+
+def peak():
+    return next(int(line.split()[1]) << 10 for line in open(f"/proc/{process.pid}/status") if line.startswith("VmHWM"))
+
+
+Stream(process.port, "shop").once("SELECT hex(zeroblob(8000000)) IS NULL")
+before = peak()
+assert refusal(Stream(process.port, "shop").once, "SELECT CAST(zeroblob(16000000) AS TEXT)").code == "TOO_LARGE"
+assert peak() - before < 64 << 20
+
 link = http.client.HTTPConnection("127.0.0.1", port)
 link.request("POST", "/db/shop/v2/pipeline", headers={"Content-Length": str(9 << 20)})
 assert link.getresponse().status == 413
