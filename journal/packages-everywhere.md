@@ -18,6 +18,8 @@ which npm never fetches by itself, and the project lists it with `--save-optiona
 `load()` enters both better-sqlite3 and `node:sqlite`. Loading only the one that seems to be used would let the other write a listed file locally. For the same reason it refuses a better-sqlite3 that the
 program can find and the package can't. That was a hard error before only because the package could not start without the driver.
 
+That missed a copy which only an ORM can find: `load()` succeeded by `node:sqlite`, and the ORM wrote a local file in silence. So with no better-sqlite3 in sight, any add-on with `sqlite` in its name is refused as it loads.
+
 ## Local files only when told
 
 Falling back to a local file wherever the extension is missing would turn a wrong base image into lost orders. So the packages refuse to load, and `PAGEFOLD_LOCAL` is the only way. It names a folder that must exist,

@@ -83,6 +83,22 @@ function enter(copies, entry) {
   }
 }
 
+// With no better-sqlite3 in sight only node:sqlite has the extension. Any other SQLite, such as an ORM's own copy of a driver,
+// would write the listed files locally.
+function refuseOtherDrivers() {
+  /** @param {string} file */
+  const check = (file) => {
+    if (!/sqlite.*\.node$/.test(file.replace(/.*\/node_modules\//, ""))) return;
+    throw new Error(`${file} would write local files; use node:sqlite, or install better-sqlite3 and pagefold in one project`);
+  };
+  Object.keys(require.cache).forEach(check);
+  const { dlopen } = process;
+  process.dlopen = (...given) => {
+    check(given[1]);
+    dlopen(...given);
+  };
+}
+
 /** @param {{ files?: string, writers?: "one" | "many" }} [options] */
 function load({ files, writers } = {}) {
   if (isLocal()) return;
@@ -92,6 +108,7 @@ function load({ files, writers } = {}) {
   try {
     checkSettings();
     enter([extension], "sqlite3_pagefold_init");
+    if (!hasBetterSqlite3) refuseOtherDrivers();
   } catch (error) {
     Object.assign(process.env, { PAGEFOLD_FILES, PAGEFOLD_WRITERS });
     throw error;

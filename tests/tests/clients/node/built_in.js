@@ -2,7 +2,7 @@
 
 const assert = require("node:assert/strict");
 const { execFileSync } = require("node:child_process");
-const { cpSync, mkdirSync, symlinkSync } = require("node:fs");
+const { cpSync, mkdirSync, symlinkSync, writeFileSync } = require("node:fs");
 const path = require("node:path");
 const { DatabaseSync } = require("node:sqlite");
 const { test } = require("node:test");
@@ -43,4 +43,16 @@ test("a better-sqlite3 that only the program can find is not left to write local
   symlinkSync(path.dirname(require.resolve("better-sqlite3/package.json")), "project/node_modules/better-sqlite3");
   const options = { cwd: "project", env: { ...process.env, NODE_PATH: "" }, stdio: "pipe" };
   assert.throws(() => execFileSync(process.execPath, ["--eval", 'require("pagefold").load()'], options), /install both in one project/);
+});
+
+test("nor is one that only an ORM can find, whether it comes before the extension or after", () => {
+  mkdirSync("nested/node_modules/orm/node_modules", { recursive: true });
+  cpSync(path.dirname(require.resolve("pagefold")), "nested/node_modules/pagefold", { recursive: true });
+  symlinkSync(path.dirname(require.resolve("better-sqlite3/package.json")), "nested/node_modules/orm/node_modules/better-sqlite3");
+  writeFileSync("nested/node_modules/orm/index.js", 'module.exports = (file) => new (require("better-sqlite3"))(file)');
+  const options = { cwd: "nested", env: { ...process.env, NODE_PATH: "" }, stdio: "pipe" };
+  for (const before of ["", 'require("orm")(":memory:")']) {
+    const program = `${before}; require("pagefold").load(); require("orm")("shop.db")`;
+    assert.throws(() => execFileSync(process.execPath, ["--eval", program], options), /would write local files/);
+  }
 });
