@@ -1,4 +1,4 @@
-"""No interruption ends a function's call, so a search of one long text for another is refused. Other searches give what SQLite's do."""
+"""No interruption ends a call, so a search of one long text for another is refused. Others give what SQLite's do."""
 
 import itertools
 
