@@ -185,10 +185,6 @@ impl Server {
         let threads = reactors.threads();
         let (conditions, sampled) = (node.groups.conditions().clone(), threads.clone());
         tasks.spawn(async move { conditions.lag.keep_sampling(|| sampled.visit_all()).await });
-        let conditions = node.groups.conditions().clone();
-        crate::ownership::on_lease_thread(Box::pin(async move {
-            conditions.renewers_lag.keep_sampling(async || ()).await
-        }));
         tasks.spawn(net::accept(listener, reactors, node.clone(), config.security));
         Ok(Self { node, reactors: threads, tasks })
     }

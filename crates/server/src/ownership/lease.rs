@@ -257,8 +257,6 @@ impl Pulse {
 /// What a server's leases share, in all groups: chiefly what its choice of durations depends on.
 pub struct Conditions {
     pub lag: Lag,
-    /// That of the thread which renews. The server's own work hardly delays it.
-    pub renewers_lag: Lag,
     pub audibility: Audibility,
     /// Says when to call [`Lease::take_requests`].
     pub requested: Notify,
@@ -272,7 +270,6 @@ impl Conditions {
     pub fn new(uptime: fn() -> Duration) -> Self {
         Self {
             lag: Lag::new(uptime),
-            renewers_lag: Lag::new(uptime),
             audibility: Audibility::default(),
             requested: Notify::new(),
             allow_short_terms: AtomicBool::new(false),
@@ -290,8 +287,7 @@ impl Conditions {
 
     fn durations(&self, delays: &Delays) -> LeaseDurations {
         if self.allow_short_terms.load(Relaxed) {
-            static BY_RENEWER: LazyLock<bool> = LazyLock::new(|| std::env::var_os("GRACE").is_some());
-            delays.durations(if *BY_RENEWER { &self.renewers_lag } else { &self.lag }.worst())
+            delays.durations(self.lag.worst())
         } else {
             LeaseDurations::LONG
         }
