@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use pagefold_format::tree::{self, Direction, WorkBudget};
 use pagefold_format::{PageNo, Version};
-use pagefold_history::{Commit, Versions};
+use pagefold_history::{Commit, Stored, Versions};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::passage::{OpenEntry, Passage};
 use pagefold_protocol::rows::{Acquire, GrantedLocks, MOST_NEEDS, Need, Needs};
-use pagefold_protocol::transaction::WriterHints;
+use pagefold_protocol::transaction::{LockHints, WriterHints};
 
 use super::{Asker, Decider, Decision, Served};
 use crate::access::caller::Caller;
@@ -43,7 +43,8 @@ impl Served {
         if self.reader.authority().confirm().is_err() {
             return Some((turn, reply));
         }
-        let is_spared = |need: &Need| decider.is_far() && is_quiet(need, entry, versions, head.version);
+        let cached = |page| versions.cached(page, head.version).flatten();
+        let is_spared = |need: &Need| decider.is_far() && is_quiet(need, &entry.lock_hints, cached);
         let (passage, seen, lookups, decision) = match turn {
             Turn::BeginWithRows { seen, writer_hints, lookups, needs }
                 if seen <= head.version && is_plain(writer_hints) && wants_only_pages(&needs, is_spared) =>
@@ -86,16 +87,20 @@ fn wants_only_pages(needs: &Needs, is_spared: impl Fn(&Need) -> bool) -> bool {
 }
 
 /// Whether a range starts in a leaf that nobody has written for a while, in a tree whose rows seldom cost an attempt.
-fn is_quiet(Need { tree, range, .. }: &Need, entry: &OpenEntry, versions: &Versions, head: Version) -> bool {
-    let mut leaf_written = head;
+fn is_quiet(
+    Need { tree, range, .. }: &Need,
+    hints: &LockHints,
+    cached: impl Fn(PageNo) -> Option<Stored>,
+) -> bool {
+    let mut leaf_written = None;
     let read = |page| {
-        let stored = versions.cached(page, head).flatten().ok_or(tree::Error::Missing(page))?;
-        leaf_written = stored.written;
+        let stored = cached(page).ok_or(tree::Error::Missing(page))?;
+        leaf_written = Some(stored.written);
         Ok(stored.page)
     };
-    let is_found = !entry.lock_hints.crowded.contains(&tree.root)
-        && tree.scan(&range.low, Direction::Forward, &mut WorkBudget::TRANSACTION.on(read)).is_ok();
-    is_found && leaf_written <= entry.lock_hints.recent
+    !hints.crowded.contains(&tree.root)
+        && tree.scan(&range.low, Direction::Forward, &mut WorkBudget::TRANSACTION.on(read)).is_ok()
+        && leaf_written.is_some_and(|written| written <= hints.recent)
 }
 
 /// The first tree that a transaction has read or changed, or is about to.
@@ -126,4 +131,19 @@ fn can_move(
         && head.shape.page_count <= *ceiling
         && reads.len() <= MOST_PAGES_READ
         && reads.iter().all(|page| written(page).is_some_and(|written| written <= *snapshot))
+}
+
+#[cfg(test)]
+#[test]
+fn a_lock_is_spared_only_on_a_known_leaf_that_has_been_left_alone_in_a_calm_tree() {
+    let (root, mut leaf) = (PageNo(2), vec![0; 512]);
+    (leaf[0], leaf[5]) = (13, 2);
+    let need =
+        Need { tree: tree::BTree::table(root), range: tree::KeyRange::rowid(1), lock: None, leads_to: None };
+    let is_spared = |written: Option<u64>, crowded| {
+        let cached = |_| Some(Stored { written: Version(written?), page: leaf.clone().into() });
+        is_quiet(&need, &LockHints { recent: Version(5), crowded, ..LockHints::default() }, cached)
+    };
+    assert!(is_spared(Some(5), vec![]));
+    assert!(!is_spared(Some(6), vec![]) && !is_spared(None, vec![]) && !is_spared(Some(5), vec![root]));
 }
