@@ -280,3 +280,37 @@ pub fn is_object(name: &str) -> bool {
 fn bounded(text: &str) -> String {
     text[..text.floor_char_boundary(LONGEST_TEXT)].into()
 }
+
+#[cfg(test)]
+mod tests {
+    use pagefold_store::{Memory, Objects};
+
+    use super::*;
+    use crate::commit_store::groups::{CommitStores, Host};
+
+    #[tokio::test]
+    async fn the_author_of_the_oldest_entry_archives_for_all_and_another_does_if_it_has_gone() {
+        let stores = CommitStores::Given(vec![Arc::new(Memory::default())]);
+        let (groups, packs) =
+            (Groups::new(stores, Default::default(), Host::REAL).unwrap(), Arc::new(Objects::memory()));
+        let [one, other] = [(); 2].map(|()| Actions::new(groups.clone(), packs.clone(), || Timestamp(1)));
+        let act = async |server: &Actions, time| {
+            let (database, verb, detail) = ("shop".parse().unwrap(), "set".into(), String::new());
+            let (time, outcome) = (Timestamp(time), Outcome::Done);
+            server
+                .store(&Action { time, nonce: time.0, database, subject: None, verb, detail, outcome })
+                .await
+                .unwrap();
+        };
+        let left_after = async |server: &Actions, left: &mut Option<u64>| {
+            server.archive_in_turn(left).await.unwrap();
+            server.key(Timestamp(0), 0).following(MAX_ENTRIES).await.unwrap().len()
+        };
+        let mut left = None;
+        futures::join!(act(&one, 2), act(&other, 3));
+        assert_eq!(left_after(&other, &mut left).await, 2);
+        assert_eq!(left_after(&one, &mut None).await, 0);
+        act(&one, 4).await;
+        assert_eq!([left_after(&other, &mut left).await, left_after(&other, &mut left).await], [1, 0]);
+    }
+}
