@@ -147,6 +147,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [No date ever deletes](no-date-deletes.md)
 - [One way in to the sequencer](one-way-in.md)
 - [Many writers on one database](commit-pipeline.md)
+- [What got worse with few busy errors, and the messages that nobody counted](notices-and-new-processes.md)
 - [Relays: one database on many small machines](relays.md)
 - [A relay's end of the trunk](relays-end.md)
 - [Folds and merges as jobs for a relay](relay-jobs.md)

@@ -132,3 +132,5 @@ Among 200 processes, 0.13% of orders and 0.35% of bookings were busy. With all 3
 Seed 10 still loses 9 to 22% of its attempts. Seed 12, whose insert is only ever undone, loses 4.5%.
 
 Two small gains for the lock remain. `transaction(fn)` goes to the back of the line after each busy timeout, and a grant after a long wait is confirmed by another round trip. A transaction under the middleware no longer stands in line twice.
+
+The first 32 runs of a query and the ten minutes have since been narrowed: see [notices-and-new-processes.md](notices-and-new-processes.md).
