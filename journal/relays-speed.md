@@ -74,7 +74,10 @@ One loss to a freeze taught the table a long lease, meant for slow applications.
 | Give a slow machine an id further ahead | It would cut the mean and not the tail, and needs vacancies that nobody has left. |
 | **Pass a first attempt that eight finished writers wait for, out of a budget** | Chosen. 64 commits pay for one. The wait starts at the `--turn-lease` and grows as the budget falls. Every fourth is given time for a heartbeat, so that a slow writer still gets through on new connections. |
 
-The machine was too busy for paired runs: in all three with this change the log's write took 42 ms or more, and they fell far behind. So did one of two without it.
+**Real processes have not confirmed the gain.** Six pairs ran side by side under `--steal`, at 1,800 and 2,200 a second, on a machine that other work kept full.
+In the two calm pairs the writes' p99 went from 399 to 455 ms, and from 606 to 473. In the other four it was seconds with both builds, and each was the worse twice.
+Three earlier runs with the change fell far behind, as did one of two without it. The log's write took 42 ms or more in those. Runs that fell behind lost up to 63% of their attempts without the change, and up to 34% with it. Why so many is not known.
+
 The figures are therefore from a model that drives the real sequencer in virtual time (ad62f71d). It has 700 bookings a second, steps of 7 to 11 ms, and five of twenty machines frozen as by `--steal`.
 
 | the p99 of the other machines' writes, ms | seeds | before | after | attempts lost |
