@@ -47,12 +47,17 @@ and only the pages that have come, gone or changed are read. The last round has 
 It is for a statement outside a transaction. Inside one, a savepoint could bring the index back. Nine drops of 40 MB with overflowing keys ran beside three writers, three of them through a `kill -9` of the server.
 None lost an attempt, and `integrity_check` and `verify` passed after each. A server of 0.1.0 gets the old way.
 
+Beside 400 transactions a second, the longest write during the drop of 353 MB fell from 5.7 s to 0.095, and aborts from 1.4% to 0.16%. The drop itself took 6.3 s before and 6.7 now. That is one run of each, side by side on a busy machine.
+
 ## Between two batches
 
 The second batch was granted its trees as the first ended, before those who had waited could make their round trip. To let just those commit would not do: each process would get one write for each batch, and fall ever further behind.
 So they get time, which is half as long as they were kept waiting, from 20 to 400 ms. The upper bound is below the 500 ms that a batch waits where it can't ask its busy handler.
 
 The next batch takes its place at once, and only lets others pass. Had it waited outside, whichever batch asked first afterwards would win, and one could starve the other. One that has already done much, or changes the schema, does not wait, since it could lose.
+
+Two jobs of 6,000 cold rows at a time ran for 24 s beside 200 transactions a second from eight processes, once, at a load of 170. The main job fell 20 s behind before, and 7 s now. That is no cure:
+a batch took seconds there, and 400 ms are then too few. A longer respite needs a batch that waits longer without its busy handler.
 
 ## Directories
 

@@ -44,6 +44,21 @@ At 11 GB, with a cache of 1 GiB and after 830,000 commits:
 
 The second row includes a rewrite of layers that ran beside it at 12 MB a second, and an earlier one had closed the aged layers. The run was not repeated without that.
 
+## Waking fewer threads
+
+In a profile of the model, futexes took 15% of the server's time, and the reads themselves 1%. Each page that was not in the kernel's memory went to a thread of its own. Now one thread takes up to 128, and tells the disk of all before it waits for one.
+To read on the request's own thread would spare the rest, but a disk that hung would then stop every database of that thread. It was not built.
+
+These are the server's µs for each transaction, in three windows of 10 s. The columns of a row ran at the same time, at a load of 120 to 170, and none read a pack.
+
+| | 75bab9c5 | now | at 107 MB, now | ratio of the means |
+| --- | --- | --- | --- | --- |
+| the model after 100,000 commits, every read on a thread | 523; 493; 564 | 470; 489; 540 | 332; 308; 351 | 1.5 |
+| the same again | 642; 551; 523 | 609; 499; 541 | 315; 317; 333 | 1.7 |
+| 9.1 GB after 220,000 commits, the file in the kernel's memory | | 451; 457; 447 | 457; 421; 359 | 1.1 |
+
+The gain of 4 to 5% is within the noise, and other changes to the server share it. The last row is the best case, since no read left its thread, and its small database had a noisy run. It read the file 2.1 times for each transaction.
+
 ## Attempts to break it
 
 A script ran random steps against a local SQLite, on 25 to 30 MB with 2 MB of memory: small and staged updates, `VACUUM` with a new page size, `kill -9`, files put back from an earlier run, flipped bytes

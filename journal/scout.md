@@ -54,6 +54,24 @@ What is left of the time is the server's. A join at 11 GB costs it 2.4 s of CPU 
 Eight shapes that were written afterwards ran through Python and better-sqlite3 at 1.1 GB: 5,000 bound ids, `json_each` into an outer join, `GROUP BY` with `LIMIT`, `NOT EXISTS`, a sorted join of three tables, a list of `VALUES`,
 a window function over a `GLOB`, and a filter by `date`. Seven took 18 to 49 round trips for 4,000 to 18,000 pages, of which under 1% went unused. The list is below.
 
+## At 9 GB, three times
+
+The long times above were mostly the machine's load. These runs alternated with 75bab9c5, in the same setting, on a database of 9.1 GB that had just been imported. The machine was still shared, with a load of 50 to 75.
+
+| | round trips | s at 75bab9c5 | s now | once, after 220,000 commits |
+| --- | --- | --- | --- | --- |
+| index range, 5,000 look-ups | 27 | 0.67; 0.76; 0.90 | 0.71; 0.88; 1.00 | |
+| join of payments, bookings and customers | 36 | 0.90; 0.87; 1.12 | 0.99; 0.99; 1.09 | 1.33 |
+| join of customers, bookings and payments | 35 | 0.91; 0.95; 1.21 | 0.89; 0.99; 1.06 | 1.28 |
+| `IN` list of 5,000 ids | 22 | 0.34; 0.30; 0.48 | 0.36; 0.34; 0.35 | 0.54 |
+| scan of 1,048 MB, a quarter of a table | 527 | 3.78; 4.74; 4.81 | 3.79; 3.89; 3.64 | |
+
+Five changes lie between the two columns, and were not measured apart. A scan's guess no longer looks at each leaf behind it. A bulk read keeps no block of one page in the block cache. Deltas are applied in place.
+A folder's reads allocate on the caller's thread. And a layer gets 64 requests at once, where it had 32, which I expected to shorten the joins. **They gained nothing.**
+
+A scan takes about 14% less CPU at each end, by the last pair of runs, and makes 270 to 290 MB a second. The client's threads then use 3.5 s of CPU in those 3.7 s, so it is the next limit, and the aim of 500 needs work there.
+On an aged model of 1.1 GB, at a load of about 100, a scan made 107 to 246 MB a second, against 78 to 142.
+
 ## Thirty more shapes
 
 These were written afterwards, and ran through the shell at 1.1 GB. Nineteen took 13 to 53 round trips at once, among them upserts, `UPDATE … FROM`, row values, skip scans, merged unions and recursion. The other eleven:
