@@ -20,8 +20,8 @@ use super::repeats::Repeats;
 use super::{Lineage, Network, background};
 use crate::lock;
 
-/// While its relays look for a new owner, a process waits this long for them. Then it looks itself.
-const TO_FAIL_OVER: Duration = Duration::from_secs(1);
+/// While its relays look for a new owner, a process waits up to this long for them, which outlasts any lease. Then it looks itself.
+const TO_FAIL_OVER: Duration = Duration::from_millis(2500);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A list that no server has repeated for so long is out of date.
 const LIST_LASTS: Duration = RelayList::REPEATED_EVERY.saturating_mul(3);
@@ -151,6 +151,15 @@ impl Relays {
             None if is_failing_over => Poll::Pending,
             way => Poll::Ready(way),
         }
+    }
+
+    /// Since when a relay has lacked an owner, if one is still being waited for.
+    pub fn detached_since(&self) -> Option<Instant> {
+        let since = |relay: &Arc<Relay>| match relay.condition() {
+            condition @ Condition::Detached(since) if awaits_owner(condition) => Some(since),
+            _ => None,
+        };
+        lock(&self.state).ranked.iter().filter_map(since).min()
     }
 
     /// Waits a moment for a relay to become ready.

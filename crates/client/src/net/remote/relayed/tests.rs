@@ -68,6 +68,7 @@ fn play(script: &Mutex<Script>, mut socket: TcpStream) {
             let script = &mut *lock(script);
             let response = match frame.message {
                 Request::Transaction(.., step) => (script.steps.push(step), None).1,
+                _ if matches!(script.response, Some(Err(Refusal::Detached))) => None,
                 Request::CompareVia(..) => Some(Ok(Answer::ComparedBy(Comparison::Continues, OWNER))),
                 _ => Some(Ok(Answer::Done)),
             };
@@ -152,6 +153,22 @@ fn a_new_transaction_keeps_away_from_a_relay_that_has_left_another_thread_waitin
         remote.course.link(&remote.network, &mut remote.network.deadline()).unwrap().address,
         other.address
     );
+}
+
+#[test]
+fn relays_that_lack_an_owner_are_waited_for_beyond_a_second_while_that_is_silent() {
+    let (remote, [one, other, owner]) = line();
+    let Remote { network, route, course, .. } = &remote;
+    route.link(network, &mut network.deadline()).unwrap();
+    [one, other].iter().for_each(|it| it.respond(Some(Err(Refusal::Detached))));
+    owner.respond(None);
+    let since = Instant::now();
+    while let Some(Way { via: Some(via), .. }) = route.relays.ready_besides(None) {
+        via.relay.note(Condition::Detached(since));
+    }
+    course.reconsider();
+    while course.poll_relay(network, &mut network.deadline()).is_pending() {}
+    assert!(since.elapsed() >= Duration::from_secs(2));
 }
 
 #[test]
