@@ -59,4 +59,12 @@ From 45% its databases leave, for machines that lose half as much. From 30% it i
 | Call such a server starved. | Its databases would then leave cold after 3 s, the idle ones too. |
 
 In the simulation, with a fifth of 360 machines at 50 to 60%, their part of the traffic fell from 17.5% to 0.4% in 20 s, by 777 moves. With all machines so, the last move came after 5 s.
-**None of this has run on real machines yet.** The model charges nothing for a move, and has no lag.
+The model charges nothing for a move, and has no lag.
+
+## On real machines
+
+In one cell of two-core machines the busiest database settled with seven relays and no move, and the robbed servers were emptied. But under the skewed load four servers made 55 moves in 40 s, each of which cost its database 0.2 s or more.
+So an owner with relays now sheds others only while it is 40% full, and a warm standby counts for twice as much as a place to go. That has only been simulated.
+
+Ten of 27 servers also ended with next to nothing, some with little stolen. Nothing refills a server that is merely idle, and the measure is harsh on a quiet machine, whose host takes a moment to wake it.
+Counting every machine as at least 25 or 35% busy, and not 15%, would mend the second. It left 2.6 and 8.5% of the simulated traffic on robbed machines, against 0.1%, so it was not taken.
