@@ -59,12 +59,12 @@ The machine was shared, and each row is the one run of that build in which it wa
 | 15 s after the load: 75bab9c5 | | | 662; 123 | 7,800 | 0.40 + 0.53 + 0.01 |
 | the same, 35ebc1ae | | | 176; 62 | 3,700 | 0.26 + 0.30 + 0.08 |
 
-So the old leader was 87% full at this rate and just kept up, where the real one had not. The gain here is room. A run of the new build at 7,300 a second began on a crowded machine, fell
-5 s behind, and was catching up at 9,000 a second when it ended. We can't say how much of that was its own doing.
+So the old leader was 87% full at this rate and just kept up, where the real one had not. The gain here is room. **Two runs of the new build at 7,300 a second fell 3 to 5 s behind,**
+with writes of 58 and 78 ms, and were catching up at 9,000 to 10,000 a second when they ended. The leader used only 1.2 cores, and the machine was crowded. We can't say how much of that was the build's own doing.
 
 **A cell at rest is not yet free.** Its leader still has a third of its machine in use 15 s after the load, when leases are lapsing and standbys are still following. Longer rests were not measured.
 
-An outside recorder ran twice with funnels forced on for three servers, before rounds overlapped. Through 93 faults, nine of them paused supervisors, every check held. Failover times were not compared.
+An outside recorder ran three times with funnels forced on for three servers, once with rounds that overlap. Through 122 faults, twelve of them paused supervisors, every check held. Failover times were not compared.
 
 ## The lesser changes
 
@@ -77,7 +77,7 @@ None was timed by itself.
 | With five groups or more, a witness that is at home elsewhere looks at the first every 6 s. | Every server that has created a name watches that group for ten minutes. For 317 that was some 630 calls a second at its leader, and is about 130. |
 | The author of the oldest admin's action archives them all. | Every server that had made one archived everybody's, every 20 s. |
 
-With 32 machines starting at once, the leader got 3,400 calls before and about 830 now. **No fleet's start was tried,** and the first group still has databases.
+With 32 machines starting at once, the leader got about 3,200 calls before and about 830 now. **No fleet's start was tried,** and the first group still has databases.
 
 ## Wrong guesses, and what was left
 
