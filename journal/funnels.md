@@ -66,6 +66,23 @@ with writes of 58 and 78 ms, and were catching up at 9,000 to 10,000 a second wh
 
 An outside recorder ran three times with funnels forced on for three servers, once with rounds that overlap. Through 122 faults, twelve of them paused supervisors, every check held. Failover times were not compared.
 
+## Under faults, with eight servers
+
+These runs had rounds that overlap, on a machine with a load of 40 to 190.
+
+| run | result |
+| --- | --- |
+| The outside recorder, with 51 faults of all kinds, and the supervisor paused 45 more times for 0.1 to 3 s | Every check held, over 19,253 commits. |
+| The same with 40 faults, mostly of etcd and its disks, and 48 pauses | One flag in 8,099 commits: the busy holder at the end of this entry. All else held. |
+| Two rounds of `pagefold-audit`, one with relays and SQL clients | Every promise was kept. |
+| Eight machines with TLS, upgraded in turn from 0.1.0 under load, the leader's also back and forth. Then that one was paused, powered off, emptied, and had its funnel's answers dropped. | Of 11,507 commits none was lost or doubled, no read was stale, and no outcome was unknown. The longest transaction took 1.05 s, beside a paused supervisor. |
+
+**Without a secret, a funnel served anybody,** in a cluster of any size. The manual has firewalls open a supervisor's port for `pagefold status`, and etcd's only to the machines.
+A caller from another address who knew the group's id could put a key. Now a funnel without TLS takes only its own machine and the addresses in the plan.
+A server that calls from another address, or whose name has not been looked up, goes to etcd itself.
+
+A full group behind a funnel, and batches of large scans, were not tried.
+
 ## The lesser changes
 
 None was timed by itself.
@@ -85,3 +102,4 @@ With 32 machines starting at once, the leader got about 3,200 calls before and a
 - Etcd's flags and Go's settings were not tried. On the real cell one apply of 233 ms, with a late heartbeat beside it, stalled all for 1.5 to 2 s.
 - **The holder of the lock that was [busy in an outage](after-the-redesigns.md)** is probably no fault of the search for the leader. In nine more such outages on 75bab9c5, four holders with a timeout of 1 s were
   busy as documented, with "the cluster did not serve in time" and a reason. The check excuses that unless the text has "lost", "changed" or "another", and an outage's reason often does. The first record is gone, so that is not proved.
+  A later flag, with eight servers, was just that. The whole cluster had been killed, and after its 1 s the holder got "the cluster did not serve in time (lost the connection…)". It saved nothing.

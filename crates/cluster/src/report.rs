@@ -358,7 +358,9 @@ pub async fn answer_all(
                 let call = match asked {
                     Ok(Ok(Ok(Caller::Asks(call)))) => call,
                     Ok(Ok(Ok(Caller::WantsFunnel(socket)))) => {
-                        funnel.take(socket);
+                        if socket.peer_addr().is_ok_and(|it| etcd::funnels::admits(&reporter.plan, it.ip())) {
+                            funnel.take(socket);
+                        }
                         continue;
                     }
                     _ => continue,

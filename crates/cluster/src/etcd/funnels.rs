@@ -1,5 +1,6 @@
 //! Running a machine's [`Funnel`], and telling servers of the others'. It shares the supervisor's port.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -21,6 +22,13 @@ pub fn start(plan: Arc<CurrentPlan>, machine: usize) -> Result<Funnel> {
     Ok(Funnel::start(credentials.unwrap_or_else(Credentials::default), url_at)?)
 }
 
+/// Whether a caller may go on to the funnel. Without TLS only its address tells who it is, and firewalls let more callers
+/// reach a supervisor than etcd. A server that is turned away calls etcd itself.
+pub fn admits(plan: &Plan, caller: IpAddr) -> bool {
+    let caller = caller.to_canonical();
+    plan.has_etcd_tls() || caller.is_loopback() || plan.machines.iter().any(|it| it.ip() == Some(caller))
+}
+
 /// The value of [`FUNNELS`](pagefold_store::etcd::FUNNELS).
 pub fn list(plan: &Plan) -> String {
     let are_wanted = plan.with_role(Role::Server).count() >= FEWEST_SERVERS;
@@ -40,6 +48,16 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[test]
+    fn without_a_secret_only_the_clusters_addresses_get_into_a_funnel() {
+        let machine =
+            |n| format!("[[machine]]\nname = 'm{n}'\nhost = '10.0.0.{n}'\nserver = true\ngroups = [0]\n");
+        let text = "name = 'a'\npacks = '/packs'\n".to_owned() + &String::from_iter((1..=3).map(machine));
+        let plan = crate::config::parse(&text).unwrap();
+        let callers = ["10.0.0.3", "127.0.0.1", "10.0.0.4"];
+        assert_eq!(callers.map(|it| admits(&plan, it.parse().unwrap())), [true, true, false]);
+    }
 
     #[tokio::test]
     async fn with_a_secret_only_the_clusters_machines_get_into_a_funnel() {
