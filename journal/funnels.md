@@ -81,7 +81,7 @@ These runs had rounds that overlap, on a machine with a load of 40 to 190.
 A caller from another address who knew the group's id could put a key. Now a funnel without TLS takes only its own machine and the addresses in the plan.
 A server that calls from another address, or whose name has not been looked up, goes to etcd itself.
 
-A full group behind a funnel, and batches of large scans, were not tried.
+A group that ran out of room, and one whose alarm was raised under load, lost nothing and acted as with seven servers. Batches of large scans were not tried.
 
 ## The lesser changes
 

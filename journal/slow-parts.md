@@ -191,3 +191,6 @@ No failover landed beside etcd's leader, and no database went back to the server
 
 **What is left is the time to decide.** The grace period is four times the worst lag of any thread that serves requests, and a busy owner's own folds raise that. But renewals have a thread of their own.
 The commit "Try a grace period that follows only the renewing thread's lag" has that behind a switch. It was not merged, since nothing has yet shown that it causes no needless failovers.
+
+A second reading of these changes found no loss or wrong answer. A commit that waits for its tenant's bytes can't land after it has been resolved as unsaved, since that bars its id.
+The five scripts pass. Slow links beside the watch for a stuck leader, and Ceph at a lower priority, were not tried.
