@@ -69,3 +69,9 @@ Stored directories are unchanged, so a miss still decodes 2,048 entries.
 
 `scripts/bench-large` makes the database with SQL, since the workload's own loader inserts row by row. Its pages are therefore fuller, and in better order, than use would leave them.
 It has passed at 80 and 160 MB, with Ceph and two relays. There the oldest version moved on by itself, but the expired history was too little to be rewritten. It has not been run at 20 GB.
+
+## An independent check
+
+Some 140 indexes with overflow keys, unique or not, were dropped beside three writers with savepoints and two batch jobs, at pages of 512, 1,024 and 4,096 bytes. The runs had kills, moves, relays, purges, a follower, or a server of 0.1.0.
+`integrity_check`, the sums and the acknowledged rows were right, and so were earlier versions and a fork. Half of the runs ended with `verify --all`, which passed, on the follower and under 0.1.0 too.
+One false error showed: a drop is busy if its database moves to a server of 0.1.0 meanwhile. The databases were small, so reads from a cold disk were not tried.

@@ -96,6 +96,23 @@ fn a_table_is_followed_through_steps_that_leave_it_neither_its_name_nor_its_root
 }
 
 #[test]
+fn a_table_is_not_taken_for_the_dropped_one_whose_name_it_gets_in_the_same_commit() {
+    let noted = |name| table(name, "") + &format!("ALTER TABLE {name} ADD note;");
+    let remake = noted("new") + "DROP TABLE archive; ALTER TABLE new RENAME TO archive;";
+    for (more, is_followed) in
+        [("ALTER TABLE archive ADD note; CREATE TABLE orders(n);", true), (&remake, false)]
+    {
+        let (pagefold, db, _) =
+            two_writers(&(table("items", KEYS[0]) + &noted("archive") + &table("orders", "")));
+        pagefold.command(&CHOOSE);
+        db.run(&format!("BEGIN; DROP TABLE archive; ALTER TABLE orders RENAME TO archive; {more} COMMIT"));
+        // A loose id commits only once the list has been followed, and until then a writer may go by the old one.
+        is_loose(&db, "items");
+        assert_eq!(["archive", "items"].map(|it| is_loose(&db, it)), [false, is_followed], "{more}");
+    }
+}
+
+#[test]
 fn all_ids_are_exact_in_a_fork_that_lacks_the_schema_of_its_list() {
     let (pagefold, db, _) = two_writers(&(table("sales", KEYS[0]) + &table("orders", KEYS[1])));
     let version: i64 =

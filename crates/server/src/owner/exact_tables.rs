@@ -58,12 +58,27 @@ struct Tables {
     cookie: u32,
 }
 
-#[derive(Clone, PartialEq, Serialize)]
+#[derive(Clone, Serialize)]
 struct Table {
     name: String,
     root: PageNo,
     /// Its definition, less its name.
     columns: String,
+    #[serde(skip)]
+    schema_row: i64,
+}
+
+impl PartialEq for Table {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.name, self.root, &self.columns) == (&other.name, other.root, &other.columns)
+    }
+}
+
+impl Table {
+    /// Whether it is where `ALTER TABLE` would have left `old`.
+    fn has_place_of(&self, old: &Table) -> bool {
+        (self.root, self.schema_row) == (old.root, old.schema_row)
+    }
 }
 
 impl Tables {
@@ -79,6 +94,7 @@ impl Tables {
     /// Those of the next schema that may be `old`, which is one of these, under any name.
     fn successors<'a>(&self, old: &Table, now: &'a Tables) -> Vec<&'a Table> {
         let may_be = |table: &&Table| match self.named(&table.name) {
+            _ if table.has_place_of(old) => true,
             Some(own) if own == *table || own.columns == table.columns && own.columns != old.columns => false,
             _ => table.root == old.root || table.columns == old.columns,
         };
@@ -124,10 +140,10 @@ impl List {
 
     /// The list after one commit, which has changed the schema that it was right for.
     ///
-    /// A table that is made anew, or vacuumed, keeps its name. One that is renamed keeps its root, or at least its columns.
-    /// In doubt, all of them count.
+    /// A table that is made anew, or vacuumed, keeps its name. One that is only renamed keeps its place and its columns.
+    /// In doubt, all that it may be count.
     fn follow(&self, before: &Tables, now: &Tables) -> Self {
-        let is_new = |table: &Table| before.named(&table.name).is_none();
+        let has_changed = |table: &Table| !before.all.iter().any(|it| it == table && table.has_place_of(it));
         let mut list = Self::empty_for(now);
         for (name, place) in &self.tables {
             let (namesake, old) = (now.named(name), before.named(name));
@@ -135,8 +151,10 @@ impl List {
             for table in namesake.iter().chain(&renamed) {
                 list.put(&table.name, Place::Root(table.root));
             }
-            let is_found = old.is_some_and(|old| renamed.iter().any(|it| it.columns == old.columns));
-            let may_be_another = || now.all.iter().any(|it| is_new(it) && !renamed.contains(&it));
+            let is_found = old.is_some_and(|old| {
+                renamed.iter().any(|it| it.has_place_of(old) && it.columns == old.columns)
+            });
+            let may_be_another = || now.all.iter().any(|it| has_changed(it) && !renamed.contains(&it));
             match place {
                 _ if namesake.is_some() => {}
                 Place::Root(_) if !is_found && may_be_another() => list.put(name, Place::Missing),
@@ -328,7 +346,7 @@ fn tables_in(pages: &HashMap<PageNo, Page>) -> Result<Vec<Table>, tree::Error> {
     let tables = rows.iter().filter(|row| text(row.kind()) == "table");
     let table = |row: &schema_table::SchemaRow| {
         let columns = text(row.sql()).split_once('(')?.1.to_owned();
-        Some(Table { name: text(row.name()), root: row.root()?, columns })
+        Some(Table { name: text(row.name()), root: row.root()?, columns, schema_row: row.rowid() })
     };
     Ok(tables.filter_map(table).collect())
 }
@@ -343,6 +361,7 @@ mod tests {
             name: name.to_string(),
             root: PageNo(*root),
             columns: if *name == "items" { "price)" } else { "n)" }.into(),
+            schema_row: if *name == "items" { 0 } else { (*root).into() },
         };
         Tables { all: all.iter().map(table).collect(), cookie: 0 }
     }
@@ -373,7 +392,7 @@ mod tests {
         let rotated = exact_between(&[("old", 3), ("orders", 2)], &[("old", 2), ("orders", 3)]);
         assert_eq!(rotated, [2, 3]);
         let vacuumed = exact_between(&[("orders", 3), ("items", 4)], &[("sales", 2), ("items", 3)]);
-        assert_eq!(vacuumed, [2]);
+        assert_eq!(vacuumed, [2, 3]);
     }
 
     #[test]
