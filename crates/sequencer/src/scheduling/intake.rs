@@ -26,7 +26,7 @@ pub struct Intake {
 impl Scheduler {
     /// Whether new writers should be held back. Ask only while there are ticks.
     pub fn is_full(&self) -> bool {
-        self.taken_in() >= LOWEST_LIMIT + self.intake.extra
+        self.taken_in() >= LOWEST_LIMIT + super::knob(3) + self.intake.extra
     }
 
     /// Counts those who wait, and makes room for a few more if their lines stand still.
@@ -61,6 +61,7 @@ impl Scheduler {
         }
     }
 
+    pub fn intake_in_line(&self) -> usize { self.intake.in_line }
     fn taken_in(&self) -> usize {
         self.writers.len().saturating_sub(self.intake.outside)
     }

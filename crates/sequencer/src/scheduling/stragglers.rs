@@ -14,7 +14,7 @@ use super::{Scheduler, WriterId};
 
 const MOST_CREDIT: u32 = MOST_SAVED * COMMITS_FOR_EACH;
 
-#[derive(Default)]
+#[derive(Default, Debug)]
 pub struct Stragglers {
     /// Commits earn this, and passing a straggler spends it.
     credit: u32,
@@ -34,6 +34,7 @@ impl Stragglers {
 
 impl Scheduler {
     pub(super) fn pass_stragglers(&mut self, now: Instant) {
+        if super::knob(2) == 1 { return; }
         let least = self.lease.max(self.usual_silence * USUAL_SILENCES);
         for id in self.find(|_, writer| writer.silence(now) > least) {
             let Some(time_allowed) = self.stragglers.time_allowed(least) else { return };
@@ -59,6 +60,8 @@ impl Scheduler {
 
     fn is_straggler(&self, id: WriterId, writer: &Writer) -> bool {
         let has_much_to_lose = writer.is_reserved || self.is_sole(id) || self.is_protected(id);
+        if super::knob(5) > 0 && self.allocations.is_holder(id) && writer.losses == 0 && !has_much_to_lose && !self.ready.contains(&id) && self.intake_in_line() > 128 { return true; }
+        if super::knob(6) > 0 && self.has_line_for_lock(id) && writer.losses == 0 && !has_much_to_lose && !self.ready.contains(&id) && self.intake_in_line() > 128 { return true; }
         let finished = self.allocations.behind(id).filter(|other| self.is_committing(*other));
         writer.losses == 0
             && !has_much_to_lose

@@ -388,3 +388,4 @@ impl RowidAllocations {
         self.tables_of(writer).filter_map(|table| self.lines.get(&table))
     }
 }
+impl RowidAllocations { pub fn dbg(&self) -> String { self.lines.iter().map(|(k,l)| format!("{} {} {:?} ", k.0, l.len(), l.window)).collect() } }

@@ -7,6 +7,7 @@ use crate::scheduling::tuning::ids::{
     COMMITS_FOR_EACH_DROP, FIRST_WINDOW, HELD_UP_HOLDERS, USUAL_WINDOW, WINDOW_HEADROOM,
 };
 
+#[derive(Debug)]
 pub struct Window {
     /// It falls while holders only queue for something else, and otherwise rises.
     useful: usize,
@@ -18,12 +19,14 @@ pub struct Window {
 
 impl Default for Window {
     fn default() -> Self {
+        if crate::scheduling::knob(7) > 0 { return Self { useful: 4, credit: 0, has_dropped: true }; }
         Self { useful: FIRST_WINDOW, credit: USUAL_WINDOW * COMMITS_FOR_EACH_DROP, has_dropped: false }
     }
 }
 
 impl Window {
     pub fn size(&self) -> usize {
+        if crate::scheduling::knob(0) > 0 { return crate::scheduling::knob(0); }
         self.useful.min(self.credit / COMMITS_FOR_EACH_DROP).max(1)
     }
 
@@ -46,6 +49,7 @@ impl Window {
 
     /// A holder's ids have turned out to be wrong.
     pub fn note_drop(&mut self) {
+        println!("DROP");
         (self.credit, self.has_dropped) = (self.credit.saturating_sub(COMMITS_FOR_EACH_DROP), true);
     }
 }
