@@ -578,7 +578,6 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Whether so many writers are under way that more would only slow them down.
-    pub fn dbg(&self) -> String { self.scheduler.dbg() }
     pub fn is_full(&self) -> bool {
         self.has_waiters() && self.scheduler.is_full()
     }

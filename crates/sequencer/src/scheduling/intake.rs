@@ -26,7 +26,7 @@ pub struct Intake {
 impl Scheduler {
     /// Whether new writers should be held back. Ask only while there are ticks.
     pub fn is_full(&self) -> bool {
-        self.taken_in() >= LOWEST_LIMIT + super::knob(3) + self.intake.extra
+        self.taken_in() >= LOWEST_LIMIT + self.intake.extra
     }
 
     /// Counts those who wait, and makes room for a few more if their lines stand still.
@@ -54,14 +54,19 @@ impl Scheduler {
     /// Moves the limit by one for a commit. It rises only for as long as most of it is used.
     pub(super) fn steer_intake(&mut self, has_waited: bool, now: Instant) {
         let is_needed = self.taken_in() >= LOWEST_LIMIT / 2 + self.intake.extra;
-        let Intake { extra, in_line, moved, .. } = &mut self.intake;
-        *extra = if is_needed && *in_line < LONG_LINES { *extra + 1 } else { extra.saturating_sub(1) };
+        let may_rise = is_needed && !self.are_lines_long();
+        let Intake { extra, moved, .. } = &mut self.intake;
+        *extra = if may_rise { *extra + 1 } else { extra.saturating_sub(1) };
         if has_waited {
             *moved = Some(now);
         }
     }
 
-    pub fn intake_in_line(&self) -> usize { self.intake.in_line }
+    /// Whether so many waited at the last tick that their lines decide how many are taken in.
+    pub(super) fn are_lines_long(&self) -> bool {
+        self.intake.in_line >= LONG_LINES
+    }
+
     fn taken_in(&self) -> usize {
         self.writers.len().saturating_sub(self.intake.outside)
     }

@@ -320,17 +320,11 @@ impl Scheduler {
             self.piggybacks.forget(page);
         }
         self.end_reservation(id, now);
-        let tables = Vec::from_iter(self.allocations.tables_of(id)); let had_ids = !tables.is_empty();
         self.allocations.release(id, None, now);
         self.leave_database(id, now);
         self.end_protection(id, now);
         self.wake_followers(id, |_| true, now);
         self.writers.remove(&id);
-        if knob(8) > 0 && had_ids && self.allocations.has_released() {
-            for table in tables { for other in Vec::from_iter(self.locks.waiters(Resource::NextId(self.allocations.queue_for(table)))) {
-                if matches!(self.state_of(other), Some(State::Waiting { .. })) { self.wake(other, now); }
-            } }
-        }
         self.wake_nudged(now);
     }
 
@@ -545,9 +539,3 @@ impl Scheduler {
         writer.state = state;
     }
 }
-
-pub fn knob(n: usize) -> usize {
-    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| (0..12).map(|i| std::env::var(format!("K{i}")).map_or(0, |it| it.parse().unwrap())).collect());
-    K[n]
-}
-impl Scheduler { pub fn dbg(&self) -> String { format!("{} sil {:?} {:?} {:?}", self.allocations.dbg(), self.usual_silence, self.stragglers, self.slow_writers.lease([PageNo(3)].into_iter(), true, self.last_tick.unwrap())) } }

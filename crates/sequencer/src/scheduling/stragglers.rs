@@ -1,8 +1,11 @@
-//! Not waiting long for one holder of ids while a crowd has finished behind it.
+//! Not waiting long for one silent writer while it holds up a crowd.
 //!
 //! Commits are in the order of their ids, so a process that is frozen for a moment stalls all who insert into its table. The leases
 //! that have been learned for slow writers are far too long for that. So a busy database spends a few attempts to pass such a
 //! *straggler*, whose ids go to the next writer. journal/relays-speed.md has the measurements.
+//!
+//! The holder of a busy row does the same in overload, since that row's line takes the others' places in the intake
+//! (journal/ids-in-overload.md).
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +17,7 @@ use super::{Scheduler, WriterId};
 
 const MOST_CREDIT: u32 = MOST_SAVED * COMMITS_FOR_EACH;
 
-#[derive(Default, Debug)]
+#[derive(Default)]
 pub struct Stragglers {
     /// Commits earn this, and passing a straggler spends it.
     credit: u32,
@@ -34,7 +37,6 @@ impl Stragglers {
 
 impl Scheduler {
     pub(super) fn pass_stragglers(&mut self, now: Instant) {
-        if super::knob(2) == 1 { return; }
         let least = self.lease.max(self.usual_silence * USUAL_SILENCES);
         for id in self.find(|_, writer| writer.silence(now) > least) {
             let Some(time_allowed) = self.stragglers.time_allowed(least) else { return };
@@ -60,12 +62,9 @@ impl Scheduler {
 
     fn is_straggler(&self, id: WriterId, writer: &Writer) -> bool {
         let has_much_to_lose = writer.is_reserved || self.is_sole(id) || self.is_protected(id);
-        if super::knob(5) > 0 && self.allocations.is_holder(id) && writer.losses == 0 && !has_much_to_lose && !self.ready.contains(&id) && self.intake_in_line() > 128 { return true; }
-        if super::knob(6) > 0 && self.has_line_for_lock(id) && writer.losses == 0 && !has_much_to_lose && !self.ready.contains(&id) && self.intake_in_line() > 128 { return true; }
         let finished = self.allocations.behind(id).filter(|other| self.is_committing(*other));
-        writer.losses == 0
-            && !has_much_to_lose
-            && !self.ready.contains(&id)
-            && finished.take(CROWD).count() == CROWD
+        let holds_up_crowd =
+            finished.take(CROWD).count() == CROWD || self.are_lines_long() && self.has_line_for_lock(id);
+        holds_up_crowd && writer.losses == 0 && !has_much_to_lose && !self.ready.contains(&id)
     }
 }

@@ -64,7 +64,7 @@ pub mod silence {
     pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
 }
 
-/// Silent holders of ids behind whom a crowd waits. journal/relays-speed.md says where the values come from.
+/// Silent writers behind whom a crowd waits. journal/relays-speed.md says where the values come from.
 pub mod stragglers {
     use super::Duration;
 
@@ -145,8 +145,6 @@ pub mod ids {
     pub const WINDOW_HEADROOM: usize = 4;
     /// It shrinks if so many holders right behind a commit are waiting for a lock, or for another table's ids.
     pub const HELD_UP_HOLDERS: usize = 2;
-    /// It is halved, down to this, when a holder commits who has waited overlong and has a line behind it for a row.
-    pub const NARROWED_WINDOW: usize = 8;
     /// It is halved down to this when a holder commits who has had to take turns in another table. A longer line would gain
     /// nothing, and all of it could lose.
     pub const WINDOW_BEFORE_TURNS: usize = 2;

@@ -49,7 +49,7 @@ impl Counts {
 
     fn believes(&self, writer: WriterId) -> bool {
         !self.wrong_counts.exceeds(WRONG_COUNTS)
-            && self.releases.get(&writer.link).is_none_or(|count| *count < RELEASES_BEFORE_DISTRUST || crate::scheduling::knob(4) > 0)
+            && self.releases.get(&writer.link).is_none_or(|count| *count < RELEASES_BEFORE_DISTRUST)
     }
 
     /// Enough ordered ids for a writer that does not know its needs. Where each takes one, none are wasted.

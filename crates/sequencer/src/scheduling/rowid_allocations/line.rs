@@ -35,7 +35,7 @@ pub struct Line {
     /// Those to nudge at its next change.
     watchers: Vec<WriterId>,
     counts: Counts,
-    pub window: Window,
+    window: Window,
     was_last_unlimited: bool,
 }
 
@@ -231,7 +231,6 @@ impl Line {
             None => self.counts.to_grant(writer, request),
         };
         self.was_last_unlimited = slot.count.is_none();
-        if slot.count.is_none() { println!("UNLIMITED"); }
         // It asks again only if it has run out.
         if std::mem::replace(&mut slot.foretold, request.count).is_some() {
             self.counts.note_shortfall(request);

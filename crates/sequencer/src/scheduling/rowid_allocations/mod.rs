@@ -19,7 +19,7 @@ use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
 use self::line::{Line, News, VacancySet};
 use super::WriterId;
 use super::frequency::Frequency;
-use super::tuning::ids::{DEADLOCKS, LONG_WAITS, NARROWED_WINDOW, WINDOW_BEFORE_TURNS};
+use super::tuning::ids::{DEADLOCKS, LONG_WAITS, WINDOW_BEFORE_TURNS};
 
 /// A client chooses these.
 const MOST_TABLES: usize = 4096;
@@ -288,13 +288,6 @@ impl RowidAllocations {
         }
     }
 
-    /// Narrows the windows of the tables in which a writer has an allocation.
-    pub fn shorten_lines_of(&mut self, writer: WriterId) {
-        for table in self.writers.get(&writer).into_iter().flat_map(|it| &it.tables) {
-            self.lines.entry(*table).and_modify(|line| line.shorten(NARROWED_WINDOW));
-        }
-    }
-
     /// Takes a writer's allocations back. If it has committed, [`RowidAllocations::settle`] then says which it used.
     pub fn release(&mut self, writer: WriterId, commit: Option<Version>, now: Instant) {
         let Some(Holdings { tables, arrival, set: taken_set, .. }) = self.writers.remove(&writer) else {
@@ -388,4 +381,3 @@ impl RowidAllocations {
         self.tables_of(writer).filter_map(|table| self.lines.get(&table))
     }
 }
-impl RowidAllocations { pub fn dbg(&self) -> String { self.lines.iter().map(|(k,l)| format!("{} {} {:?} ", k.0, l.len(), l.window)).collect() } }

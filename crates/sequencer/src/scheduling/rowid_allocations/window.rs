@@ -2,12 +2,14 @@
 //!
 //! A writer that waits for its first id can't lose by that, and is at hand to fill a vacancy. One that waits with an id in
 //! hand can lose. So a line is kept no longer than is useful, and no longer than its table can afford to lose.
+//!
+//! Long waits are no reason to shorten it. In overload all wait long, and a short line then stops for each stalled holder in
+//! turn, where a long one waits for many at once (journal/ids-in-overload.md).
 
 use crate::scheduling::tuning::ids::{
     COMMITS_FOR_EACH_DROP, FIRST_WINDOW, HELD_UP_HOLDERS, USUAL_WINDOW, WINDOW_HEADROOM,
 };
 
-#[derive(Debug)]
 pub struct Window {
     /// It falls while holders only queue for something else, and otherwise rises.
     useful: usize,
@@ -19,14 +21,12 @@ pub struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        if crate::scheduling::knob(7) > 0 { return Self { useful: 4, credit: 0, has_dropped: true }; }
         Self { useful: FIRST_WINDOW, credit: USUAL_WINDOW * COMMITS_FOR_EACH_DROP, has_dropped: false }
     }
 }
 
 impl Window {
     pub fn size(&self) -> usize {
-        if crate::scheduling::knob(0) > 0 { return crate::scheduling::knob(0); }
         self.useful.min(self.credit / COMMITS_FOR_EACH_DROP).max(1)
     }
 
@@ -49,7 +49,6 @@ impl Window {
 
     /// A holder's ids have turned out to be wrong.
     pub fn note_drop(&mut self) {
-        println!("DROP");
         (self.credit, self.has_dropped) = (self.credit.saturating_sub(COMMITS_FOR_EACH_DROP), true);
     }
 }

@@ -127,8 +127,8 @@ fn one_that_has_waited_long_for_a_row_goes_ahead_of_newcomers_in_its_next_line()
 }
 
 #[test]
-fn a_line_for_ids_is_shortened_once_it_holds_up_a_long_line_for_a_row() {
-    for (wait, holders) in [(STEP, 30), (Duration::from_secs(1), 16)] {
+fn a_line_for_ids_stays_as_long_however_long_its_holders_have_waited_for_a_row() {
+    for wait in [STEP, Duration::from_secs(1)] {
         let mut db = Database::with_wide_window(1..=34);
         let take_id =
             |db: &mut Database, writer| db.allocation(writer, ORDERS, AllocationKind::InOrder, Some(1));
@@ -137,7 +137,7 @@ fn a_line_for_ids_is_shortened_once_it_holds_up_a_long_line_for_a_row() {
         db.roll_back(1);
         assert_eq!([take_id(&mut db, 2), db.commit(2, insert(ORDERS, 0))], [After(0), Committed]);
         db.flush();
-        assert_eq!((5..=34).filter(|writer| take_id(&mut db, *writer) != Waiting).count(), holders);
+        assert_eq!((5..=34).filter(|writer| take_id(&mut db, *writer) != Waiting).count(), 30);
     }
 }
 

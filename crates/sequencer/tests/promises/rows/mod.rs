@@ -79,10 +79,12 @@ struct Database {
     silent: HashSet<Writer>,
     /// Those who send no heartbeat either.
     frozen: HashSet<Writer>,
+    /// That takes too long for a long run of hundreds of writers.
+    checks_invariants: bool,
 }
 
 fn id(writer: Writer) -> WriterId {
-    WriterId { link: (writer % 256).into(), handle: (writer / 256) as _ }
+    WriterId { link: writer.into(), handle: 0 }
 }
 
 impl Database {
@@ -98,6 +100,7 @@ impl Database {
             outcomes,
             silent,
             frozen,
+            checks_invariants: true,
         };
         let changes = KEYS.map(|key| change(COUNTS, Action::Insert, key, 0)).collect();
         assert_eq!(this.commit(0, Rows { changes, ..Rows::default() }), Committed);
@@ -136,8 +139,9 @@ impl Database {
         while let Some((writer, answer)) = self.sequencer.poll(&self.past, self.now) {
             self.note(writer, answer);
         }
-        static S: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("SEED").is_none());
-        if *S { self.sequencer.check_invariants(); }
+        if self.checks_invariants {
+            self.sequencer.check_invariants();
+        }
     }
 
     fn note(&mut self, writer: Writer, answer: Answer) {

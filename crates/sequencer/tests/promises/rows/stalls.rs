@@ -170,3 +170,29 @@ fn a_crowd_soon_passes_a_frozen_holder_of_ids_but_a_slow_one_still_gets_through(
     assert_eq!(awaited, [false, false, false, true]);
     assert!((25..29).all(|holder| !is_awaited_by_crowd(&mut db, holder, 0, 8 * LEASE)));
 }
+
+#[test]
+fn a_frozen_holder_of_a_busy_row_is_passed_sooner_while_the_lines_are_long() {
+    for (writers, outcome) in [(20, Waiting), (200, Granted)] {
+        let mut db = Database::with(1..=0);
+        for _ in 0..1024 {
+            db.begin(0, false);
+            assert_eq!(db.commit(0, db.increment(8)), Committed);
+            db.flush();
+        }
+        // A slow writer of the same table has lengthened its lease.
+        for writer in [1001, 1002] {
+            db.begin(writer, false);
+            db.lock(writer, 8..=8, LockMode::Exclusive);
+            pause(&mut db, writer, SECOND);
+            lose(&mut db, writer);
+        }
+        for writer in 1..=writers {
+            db.begin(writer, false);
+            db.lock(writer, 1..=1, LockMode::Exclusive);
+        }
+        db.frozen.insert(1);
+        pause(&mut db, 1, 3 * LEASE);
+        assert_eq!(db.outcome(2), outcome);
+    }
+}
