@@ -39,7 +39,7 @@ The halving had taken the p99 of a busy row's updates from 1.6 to 1.1 s in the r
 | guess | what the model showed |
 | --- | --- |
 | Drops had spent the window's credit. | It had next to no drops. From no credit at all, the rate is back in about 15 s. With two fifths frozen, some for over a second, it is still 300 after 24 s. |
-| Holders without a limit, from processes that had given back two ids | There are 3 to 30 in a run. Believing all gains a tenth at most, which is within the noise. The log's "writers take turns" takes only one such holder with 200 behind it. |
+| Holders without a limit, from processes that had given back two ids | There are 3 to 30 in a run. Believing all gained 8% with two fifths frozen, in six pairs, and nothing from calm. Not built. The log's "writers take turns" takes only one such holder with 200 behind it. |
 | Nobody is at hand to fill a vacancy. | Waking the whole queue for one gained nothing. |
 | A frozen holder of ids should be passed with no crowd behind it. | No clear gain. |
 | The intake is too small. | See below. |

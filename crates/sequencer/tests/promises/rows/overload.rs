@@ -80,7 +80,7 @@ fn run(span: usize) -> (Vec<usize>, usize) {
         Some(*sum)
     }));
     let (mut rng, mut db) =
-        (Rng::with_seed(1), Database { checks_invariants: false, ..Database::with(1..=0) });
+        (Rng::with_seed(1), Database { checks_invariants: false, ..Database::with(1..=1) });
     let (mut is_frozen, mut next_change) = ([false; PROCESSES], [0; FREEZING]);
     let (mut idle, mut writers) = (Vec::from_iter(0..PROCESSES).repeat(AT_ONCE), 1..);
     let (mut transactions, mut admission, mut writing) = (BTreeMap::new(), VecDeque::new(), Vec::new());

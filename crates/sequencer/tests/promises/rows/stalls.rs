@@ -174,7 +174,7 @@ fn a_crowd_soon_passes_a_frozen_holder_of_ids_but_a_slow_one_still_gets_through(
 #[test]
 fn a_frozen_holder_of_a_busy_row_is_passed_sooner_while_the_lines_are_long() {
     for (writers, outcome) in [(20, Waiting), (200, Granted)] {
-        let mut db = Database::with(1..=0);
+        let mut db = Database::with(1..=1);
         for _ in 0..1024 {
             db.begin(0, false);
             assert_eq!(db.commit(0, db.increment(8)), Committed);
