@@ -54,6 +54,7 @@ Random renames, remakes, drops and added columns, up to four to a commit, were m
 All five had one commit that both renamed the table and made it anew. A sixth case, found by reading, only renames: drop `archive`, rename `orders` to it, and add the column that the old one had. That passed for a `VACUUM`.
 
 A table with the listed one's root and its rowid in `sqlite_schema` now always counts, and only such a one proves that the listed one has been found. Otherwise, if the name has gone and any other table has changed, all ids are exact.
+A second run showed that this ended as soon as any table took the missing name. It now lasts until the ids are set again.
 A copy under another name is still missed if a third table takes the listed name in the same commit. The schema then looks as after a remake beside a new table, which is too common to make all ids exact for.
 
 ## Enforcing it

@@ -106,6 +106,7 @@ fn a_table_is_not_taken_for_the_dropped_one_whose_name_it_gets_in_the_same_commi
             two_writers(&(table("items", KEYS[0]) + &noted("archive") + &table("orders", "")));
         pagefold.command(&CHOOSE);
         db.run(&format!("BEGIN; DROP TABLE archive; ALTER TABLE orders RENAME TO archive; {more} COMMIT"));
+        db.run("CREATE TABLE IF NOT EXISTS orders(n)");
         // A loose id commits only once the list has been followed, and until then a writer may go by the old one.
         is_loose(&db, "items");
         assert_eq!(["archive", "items"].map(|it| is_loose(&db, it)), [false, is_followed], "{more}");

@@ -145,6 +145,8 @@ impl List {
     fn follow(&self, before: &Tables, now: &Tables) -> Self {
         let has_changed = |table: &Table| !before.all.iter().any(|it| it == table && table.has_place_of(it));
         let mut list = Self::empty_for(now);
+        // Another table that takes a missing one's name says nothing of where that has gone.
+        list.tables.extend(self.tables.iter().filter(|(_, place)| *place == Place::Missing).cloned());
         for (name, place) in &self.tables {
             let (namesake, old) = (now.named(name), before.named(name));
             let renamed = old.map(|old| before.successors(old, now)).unwrap_or_default();
