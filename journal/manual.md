@@ -26,8 +26,8 @@ stack, a symptom or the size of a cluster, six names for the lock, and commits' 
 | Move them into the modules' comments. | No. One rule often spans several modules, and a user who meets an odd error could not find it. |
 | Keep the rule, an example and the limits that a user meets, and move the rest to a README beside the code. | Chosen. |
 
-The users' manual now has 22 pages and about 225 KB. The text as a whole has not shrunk: the contributors' pages moved to `design/`, `crates/audit` and `benchmarks/workloads` with few
-changes, and some 140 KB of rare cases went to READMEs, mostly word for word. Those keep their old style, and repeat the rules that they refine. The earlier choice to keep small topics on
+The users' manual now has 22 pages and about 230 KB. The text as a whole has not shrunk: the contributors' pages moved to `design/`, `crates/audit` and `benchmarks/workloads` with few
+changes, and some 150 KB of rare cases went to READMEs, mostly word for word. Those keep their old style, and repeat the rules that they refine. The earlier choice to keep small topics on
 pages of their own was given up: erasure joined history, the change feed joined auditing, and the second region joined recovery.
 
 To find what the rewrite had dropped, each old sentence was matched by its words against every new paragraph. Of some 170 with no close match, most had been reworded, and about a dozen limits and reasons

@@ -11,7 +11,7 @@
 //! sorted by page. Neighbouring layers are merged so that they stay few. *Collection* rewrites the oldest
 //! as a *base*, which has one image of each page in place of all that has left the window, and the *sweep* deletes the packs
 //! that nobody needs any more. A *checkpoint* copies the manifest to the pack store, for recovery.
-//! `docs/formats.md` has every byte.
+//! `design/formats.md` has every byte.
 //!
 //! [`Versions`] reads all of this. A [`History`] is the owner's, and changes it. A [`Follower`] replays what another
 //! server changes. Each of the two has a `Versions`. A history's rarer work is reached by subject, as in [`History::times`].

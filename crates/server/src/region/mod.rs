@@ -1,4 +1,4 @@
-//! A server's part in a pair of regions. `pagefold-recovery` decides what to do, and docs/second-region.md says why.
+//! A server's part in a pair of regions. `pagefold-recovery` decides what to do, and docs/recovery.md says why.
 //!
 //! Every group has a record of the cluster's [`Ties`], and an owner reads its group's after it has raised the epoch. If the
 //! cluster is a follower or is fenced, that owner is read-only for good. When the ties change, it stops and the next reads them again.

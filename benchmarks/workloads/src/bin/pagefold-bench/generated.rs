@@ -14,7 +14,7 @@ use pagefold_terminal::output::{Format, complain, print};
 /// Run random schemas and mixes of transactions, and report any that collapses, starves a writer or aborts too often
 ///
 /// A seed always gives the same workload. One that fails is printed as SQL, and the exit status is then 1.
-/// docs/workload.md says what is generated and how it is judged.
+/// benchmarks/workloads/README.md says what is generated and how it is judged.
 #[derive(clap::Args)]
 #[group(id = "generated")]
 pub struct Args {

@@ -28,7 +28,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 ///
 /// One command starts a cluster, loads it, measures and checks. Each combination of the scenarios, key
 /// styles and counts of processes is one run. The exit status is 1 if an answer was wrong.
-/// docs/workload.md defines the scenarios and the figures.
+/// benchmarks/workloads/README.md defines the scenarios and the figures.
 #[derive(Parser)]
 #[command(
     bin_name = "pagefold bench",
