@@ -19,6 +19,7 @@ which npm never fetches by itself, and the project lists it with `--save-optiona
 program can find and the package can't. That was a hard error before only because the package could not start without the driver.
 
 That missed a copy which only an ORM can find: `load()` succeeded by `node:sqlite`, and the ORM wrote a local file in silence. So with no better-sqlite3 in sight, any add-on with `sqlite` in its name is refused as it loads.
+Where `node:sqlite` can't load extensions, as under `--permission`, the first version passed over it, and so it wrote local files in silence. Now its connections refuse every file.
 
 ## Local files only when told
 

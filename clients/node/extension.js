@@ -48,15 +48,29 @@ function isLocal() {
 
 /** @returns {any} `node:sqlite`, if this Node has it and lets it load extensions. */
 function builtInSqlite() {
-  if (process.permission) return undefined;
   // Its warning that it is experimental would reach programs that don't use it.
   const { emitWarning } = process;
   process.emitWarning = () => {};
   try {
     const sqlite = /** @type {any} */ (process.getBuiltinModule?.("node:sqlite"));
-    return sqlite?.DatabaseSync.prototype.loadExtension && sqlite;
+    if (!sqlite || (sqlite.DatabaseSync.prototype.loadExtension && !process.permission)) return sqlite;
+    keepToMemory(sqlite.DatabaseSync.prototype);
   } finally {
     process.emitWarning = emitWarning;
+  }
+}
+
+/**
+ * A `node:sqlite` that can't load the extension would write the listed files locally.
+ * @param {any} prototype That of its connections.
+ */
+function keepToMemory(prototype) {
+  for (const name of ["exec", "prepare", "createTagStore", "applyChangeset"].filter((it) => it in prototype)) {
+    const plain = prototype[name];
+    prototype[name] = function (/** @type {unknown[]} */ ...given) {
+      if (this.location?.() === null) return plain.apply(this, given);
+      throw new Error("node:sqlite can't load Pagefold before Node 22.13 or under --permission, and would write a local file");
+    };
   }
 }
 

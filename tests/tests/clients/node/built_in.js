@@ -56,3 +56,13 @@ test("nor is one that only an ORM can find, whether it comes before the extensio
     assert.throws(() => execFileSync(process.execPath, ["--eval", program], options), /would write local files/);
   }
 });
+
+test("under the permission model, where it can't load the extension, it writes no local file", () => {
+  const program = `
+    const assert = require("node:assert"), { DatabaseSync } = require("node:sqlite");
+    require("pagefold").load({ files: "guarded.db=guarded" });
+    new DatabaseSync(":memory:").exec("CREATE TABLE t(a)");
+    assert.throws(() => new DatabaseSync("guarded.db").exec("CREATE TABLE t(a)"), /would write a local file/)`;
+  const rights = ["--permission", "--allow-fs-read=*", "--allow-fs-write=*", "--allow-addons"];
+  execFileSync(process.execPath, [...rights, "--eval", program], { stdio: "pipe" });
+});
