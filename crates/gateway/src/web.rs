@@ -33,8 +33,9 @@ const GROWTH: usize = 16;
 /// For so long the rest of a refused request is read. A caller whose socket is closed as it sends never sees the refusal.
 const DRAIN_FOR: Duration = Duration::from_secs(5);
 
-const ONLY_HTTP: &str = "this gateway speaks Hrana 2 and 3 in JSON, over HTTP, at /db/NAME/ with its last slash. It has no \
-    WebSockets, Protobuf or embedded replicas, so give the client an http: or https: URL, and no syncUrl";
+const ONLY_HTTP: &str = "this gateway speaks Hrana 2 and 3 in JSON, over HTTP, at /db/NAME/v2/pipeline. A client's URL \
+    is /db/NAME/ with its last slash. There are no WebSockets, Protobuf or embedded replicas, so give the client an http: or \
+    https: URL, and no syncUrl";
 
 /// It `is_local` if it listens on loopback with no certificate.
 pub fn router(service: Arc<Service>, is_local: bool) -> Router {

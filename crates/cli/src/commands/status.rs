@@ -1,5 +1,5 @@
 use anyhow::{Context, Result, ensure};
-use pagefold_client::{Admin, NodeStatus};
+use pagefold_client::{Admin, Error, NodeStatus};
 use pagefold_cluster::{Health, survey};
 use serde_json::{Value, json};
 
@@ -36,7 +36,10 @@ pub fn row(it: &NodeStatus) -> Value {
 /// The servers know each other and whether the stores answer. Only a supervisor knows the replicas,
 /// and which servers are missing.
 pub fn seen_by_servers(admin: &Admin) -> Result<Vec<NodeStatus>> {
-    let status = admin.status().context("no server answers; --supervisor asks a machine's supervisor why")?;
+    let status = match admin.status() {
+        Err(denial @ Error::Denied(_)) => return Err(denial.into()),
+        other => other.context("no server answers; --supervisor asks a machine's supervisor why")?,
+    };
     let mut nodes = status.nodes;
     match status.supervisor.as_deref().map(supervised) {
         None => {}
