@@ -165,6 +165,7 @@ impl List {
                 other => list.put(name, *other),
             }
         }
+        list.tables.sort_by_key(|(_, place)| *place != Place::Missing);
         list
     }
 
