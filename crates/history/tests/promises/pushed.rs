@@ -91,6 +91,28 @@ async fn a_head_from_the_store_is_not_level_until_its_owner_has_pushed_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_manifest_whose_log_a_later_fold_has_trimmed_is_no_sign_of_damage() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(4).await;
+    let mut relay = Relay::attach(&world, &mut db).await;
+    db.history.fold().await.unwrap();
+    let (_, late) = db.history.versions().manifest_after(None).unwrap();
+    // With a staged commit after it, the relay has to read the log again.
+    db.edit_in_bulk(1..=4).await;
+    for value in db.logged.drain(..) {
+        relay.pushed.append(&value, |_, _| ()).await.unwrap();
+    }
+    db.history.fold().await.unwrap();
+    db.edit([1]).await;
+    relay.pushed.adopt_manifest(late).await.unwrap();
+    relay.push(&mut db).await;
+    for version in 1..=db.head().version.0 {
+        db.check_in(relay.pushed.versions(), Version(version)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn pages_that_come_in_bulk_after_a_preload_are_preloaded_too() {
     let mut world = World::new();
     world.options.cache_bytes = 64 << 20;
