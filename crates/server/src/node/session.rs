@@ -64,6 +64,9 @@ pub struct ClientSession {
     id: PeerId,
     /// Known once it has introduced itself.
     pub process: Option<ProcessId>,
+    /// For a relay's client, the owner that its relay is attached to. Nobody else may answer it: the relay adds its own head to
+    /// an answer, and only this owner has pushed it all commits before that.
+    pub sole_owner: Option<Arc<OwnerEntry>>,
     pub authorization: Authorization,
     peer: Arc<dyn Peer>,
     admission_queue: Arc<AdmissionQueue>,
@@ -94,6 +97,7 @@ impl ClientSession {
         Self {
             id,
             process: None,
+            sole_owner: None,
             authorization,
             node,
             peer,
@@ -282,7 +286,10 @@ impl ClientSession {
 
     /// The attachment by which a database is relayed here, unless it is owned here.
     fn uplink(&mut self, database: DatabaseId) -> Option<Arc<relay::Uplink>> {
-        self.node.relays.uplink(database).filter(|_| self.owner_entry(database).is_none())
+        self.node
+            .relays
+            .uplink(database)
+            .filter(|_| self.sole_owner.is_none() && self.owner_entry(database).is_none())
     }
 
     /// Passes a comparison on to the owner. That is how a client starts to use a relay.
@@ -638,6 +645,7 @@ impl ClientSession {
             self.node
                 .owners
                 .entry(database)
+                .filter(|owner_entry| self.sole_owner.as_ref().is_none_or(|it| Arc::ptr_eq(it, owner_entry)))
                 .inspect(|owner_entry| drop(owner_entries.insert(database, Arc::downgrade(owner_entry))))
         })
     }

@@ -118,7 +118,7 @@ impl OwnerEnd {
                 let peer = RelayedClient::new(self.trunk.clone(), client);
                 let queue = self.admission_queue.clone();
                 let mut session = ClientSession::new(self.node.clone(), peer.clone(), queue, &self.security);
-                session.process = process;
+                (session.process, session.sole_owner) = (process, Some(self.entry.clone()));
                 token.into_iter().for_each(|token| session.authorization.show(token, &self.node.tenants));
                 self.clients.insert(client, Client { session, peer, version });
             }
