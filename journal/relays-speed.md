@@ -76,7 +76,7 @@ One loss to a freeze taught the table a long lease, meant for slow applications.
 
 **Real processes have not confirmed the gain.** Six pairs ran side by side under `--steal`, at 1,800 and 2,200 a second, on a machine that other work kept full.
 In the two calm pairs the writes' p99 went from 399 to 455 ms, and from 606 to 473. In the other four it was seconds with both builds, and each was the worse twice.
-Three earlier runs with the change fell far behind, as did one of two without it. The log's write took 42 ms or more in those. Runs that fell behind lost up to 63% of their attempts without the change, and up to 34% with it. Why so many is not known.
+Three earlier runs with the change fell far behind, as did one of two without it. The log's write took 42 ms or more in those. Runs that fell behind lost up to 63% of their attempts without the change, and up to 34% with it. Those are mostly not conflicts. In a later run that lost 49%, 89% of the busy errors were the busy timeout of 5 s, nearly all at admission. With fewer threads, a run that fell behind too lost 1.7%.
 
 The figures are therefore from a model that drives the real sequencer in virtual time (ad62f71d). It has 700 bookings a second, steps of 7 to 11 ms, and five of twenty machines frozen as by `--steal`.
 
