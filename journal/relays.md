@@ -116,6 +116,6 @@ Seed 52567 also left a request waiting, once and before these cures. It did not 
 | what else was tried | outcome |
 | --- | --- |
 | `pagefold-audit run --also relays`, seeds 2 and 5, for 200 and 300 s | Every promise was kept. A first round of seed 2 failed for its feed, which the end of the calling shell had sent `SIGHUP`. |
-| The serial replay, which has no relays, with 20 new seeds for each of eight ways | No difference. A ninth, with random scheduling by pages, was cut off after 200 s on a full machine. |
+| The serial replay, which has no relays, with 20 new seeds for each way | No difference. The run of the three with random scheduling was cut off after 200 s, on a full machine. |
 | 36 writers of exact ids beside `RETURNING`, slow and 4.5 MB writers. Processes froze for 50 to 400 ms, and servers for 50 to 200 ms. | No gap, repeat or stale read, and each row that was out held. 2.6 to 3.5% of short attempts were busy. A writer that paused for 1 s, on new connections, won 24 of 53. |
 | A window of 6 s with purges, forks, a hold and open snapshots, while relays paused or came back on old disks and owners changed | All reads and `verify --all` were right. Relays began 58 folds, but wrote only 3 steps of collections. |
