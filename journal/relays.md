@@ -119,3 +119,6 @@ Seed 52567 also left a request waiting, once and before these cures. It did not 
 | The serial replay, which has no relays, with 20 new seeds for each way | No difference. The run of the three with random scheduling was cut off after 200 s, on a full machine. |
 | 36 writers of exact ids beside `RETURNING`, slow and 4.5 MB writers. Processes froze for 50 to 400 ms, and servers for 50 to 200 ms. | No gap, repeat or stale read, and each row that was out held. 2.6 to 3.5% of short attempts were busy. A writer that paused for 1 s, on new connections, won 24 of 53. |
 | A window of 6 s with purges, forks, a hold and open snapshots, while relays paused or came back on old disks and owners changed | All reads and `verify --all` were right. Relays began 58 folds, but wrote only 3 steps of collections. |
+
+A third check read both cures, and looked for other ways to mix two owners' states: a later epoch on the same server, a drop, a recovery, a promotion and a relay that takes over. It found none, by reading alone.
+A relay that passes a manifest over keeps its head and its log, and refuses a job whose layers it lacks. The simulation through relays passed 6384 new seeds from 910000 on. Seed 52567 passed 13 more times, with the same totals in each.
