@@ -56,7 +56,7 @@ under a limit of 32. A long one is now measured first.
 ## Speed
 
 The aims are under 0.5 ms added to a point read's median, and 20,000 of those a second on eight cores, which allows 400 µs of CPU each. These are three runs of `scripts/bench-gateway`, without LTO or TLS, on 32 cores that other
-work kept at a load of 80 to 150. So its rates, of 5,200 to 7,300 a second, say nothing, and **the 20,000 follow only from the CPU time.**
+work kept at a load of 80 to 150. So its rates, of 5,200 to 7,300 a second, say nothing, and 20,000 seemed to follow from the CPU time.
 
 | | runs |
 | --- | --- |
@@ -64,3 +64,14 @@ work kept at a load of 80 to 150. So its rates, of 5,200 to 7,300 a second, say 
 | the gateway's CPU for a read, with 64 callers | 277, 278 and 223 µs |
 
 Half of that is the kernel's, mostly to switch threads: a request goes from a reactor to a thread that may wait, and back. No function of ours has 1%. A thread for each socket would save two switches, and is untried.
+
+**On 32 idle cores it made 17,425 a second, and so misses the 20,000.** It adds 341 µs to the median, which meets the other aim. That is one run at 98fb0a7e, of 5 s for each row, again without LTO or TLS.
+
+| callers | reads a second | median, µs | p99, µs | the gateway's CPU for a read, µs |
+| --- | --: | --: | --: | --: |
+| 1, direct | 4,906 | 197 | 293 | |
+| 1 | 1,811 | 538 | 737 | 373 |
+| 16 | 16,223 | 901 | 2,298 | 334 |
+| 64 | 17,425 | 3,558 | 15,465 | 334 |
+
+The gateway then used 5.8 of its eight cores, so it was wrong to reckon the rate from the CPU time. What held it there is not known.

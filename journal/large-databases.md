@@ -49,6 +49,9 @@ None lost an attempt, and `integrity_check` and `verify` passed after each. A se
 
 Beside 400 transactions a second, the longest write during the drop of 353 MB fell from 5.7 s to 0.095, and aborts from 1.4% to 0.16%. The drop itself took 6.3 s before and 6.7 now. That is one run of each, side by side on a busy machine.
 
+One later pair ran side by side on 32 cores that ran only the measurement, without LTO, with an index of 353 MB and 400 transactions a second. The longest write beside the drop took **47 ms** at bef11111, and 2,840 ms at 75bab9c5.
+The drop itself took 4.1 s, against 3.0.
+
 ## Between two batches
 
 The second batch was granted its trees as the first ended, before those who had waited could make their round trip. To let just those commit would not do: each process would get one write for each batch, and fall ever further behind.
@@ -58,6 +61,8 @@ The next batch takes its place at once, and only lets others pass. Had it waited
 
 Two jobs of 6,000 cold rows at a time ran for 24 s beside 200 transactions a second from eight processes, once, at a load of 170. The main job fell 20 s behind before, and 7 s now. That is no cure:
 a batch took seconds there, and 400 ms are then too few. A longer respite needs a batch that waits longer without its busy handler.
+
+In the same later pair as the drop's, beside batches of history, the main job's longest write took 5.0 s at bef11111, and 18.3 s at 75bab9c5. Its p99 was 4.4 s, against 17.1.
 
 ## Directories
 

@@ -140,6 +140,7 @@ Each figure is one run. The four clusters of that run lost much time to their ho
 | aebd363 | 2,087 | 2,648 (1.27) | 1,982 (0.95) |
 | 75bab9c5, `PAGEFOLD_RELAYS=auto` | 5,580 | 5,964 (1.07) | 6,492 (1.16) |
 | 75bab9c5, no relays | 2,247 | 1,692 (0.75) | 1,991 (0.89) |
+| ae61f32f, `auto`, in [a later run](slow-parts.md#the-same-faults-on-an-idle-machine) | 7,351 | 7,290 (0.99) | 8,056 (1.10) |
 
 A ratio above 1 means that six threads fill batches better than one, or that the host had become quicker.
 

@@ -96,7 +96,16 @@ that has not answered a probe for 30 ms. The two were not measured apart.
 
 **A paused owner misses its 1.5 s.** Opening the database took only 40 to 60 ms, so nearly all of the time to the takeover is its lease's grace period. That is four times its worst recent lag, and it had done its first fold half a minute before.
 The rest comes afterwards: 0.6 s for the kill, 1.0 s for the shorter pause, and 2.7 s for the longer. The 0.6 s are not explained. In the longer pause the second for which clients wait ran out, so each would look for the owner, and dial five more relays.
-They now wait for 2.5 s while the owner is silent to them too. **That change is reasoned, and not measured.**
+They now wait for 2.5 s while the owner is silent to them too. **That change showed no gain.** These are single runs with it, at 98fb0a7e, in the same setting and without LTO. The run with two threads had no other fault before it.
+
+| longest read and write, in ms | two threads | eight threads |
+| --- | --- | --- |
+| no fault | 47, 84 | 36, 80 |
+| a relay is paused | | 44, 138 |
+| a relay is killed | | 28, 85 |
+| the owner is paused | 1,876, **2,114** | 2,867, **4,260** |
+
+No run had an error. The times of the takeovers were not recorded.
 
 The same runs had 12,000 and 14,000 a second offered, once with the owner killed while only 8,700 were served. Each was checked after it had ended, and every count was exact.
 With `auto` and 5,900 a second from the first moment, four relays served 1 s after the owner was saturated, and seven after 9 s. The backlog had not drained when that run of 12 s ended.

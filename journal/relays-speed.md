@@ -37,6 +37,16 @@ These are single runs of 8 to 12 s on 32 idle cores, with seven relays and witho
 Outside the fold, charged runs at 5,900 had p99s of 13 to 18 and 42 to 51 ms, with the owner 79 to 84% busy. Of 14,000 offered, 8,548 were served.
 How much of the gain over 80 and 137 ms is from these changes is not known, since relays had also stopped hashing after that run.
 
+**Five minutes at 5,900 a second met both limits.** That is one run of `PAGEFOLD_RELAYS=7 scripts/bench-relays --explain --rate 5900 --seconds 300` at 98fb0a7e, on 32 idle cores, without LTO, with charged links of 1 ms.
+Its goodput was 5,814, with 0.0% of aborts and no error.
+
+| ms | median | p99 | its limit | longest | p99 of the worst second |
+| --- | --: | --: | --: | --: | --: |
+| reads | 6 | **23** | 25 | 178 | 106 |
+| writes | 26 | **63** | 100 | 234 | 188 |
+
+**The owner was 79% busy, and so misses its 60%.** The reactor took 53% and the log 23%. The relays were 54 to 60% busy.
+
 ## The owner's roofline
 
 | part, at 5,900 a second | of the core | how it is known |
@@ -77,6 +87,10 @@ One loss to a freeze taught the table a long lease, meant for slow applications.
 **Real processes have not confirmed the gain.** Six pairs ran side by side under `--steal`, at 1,800 and 2,200 a second, on a machine that other work kept full.
 In the two calm pairs the writes' p99 went from 399 to 455 ms, and from 606 to 473. In the other four it was seconds with both builds, and each was the worse twice.
 Three earlier runs with the change fell far behind, as did one of two without it. The log's write took 42 ms or more in those. Runs that fell behind lost up to 63% of their attempts without the change, and up to 34% with it. Those are mostly not conflicts. In a later run that lost 49%, 89% of the busy errors were the busy timeout of 5 s, nearly all at admission. With fewer threads, a run that fell behind too lost 1.7%.
+
+**On 32 idle cores it fell behind too.** That is one run at 98fb0a7e, without LTO, with seven relays and `--steal --free-network --round-trip 3ms --mb 40 --threads 6 --rate 5900 --warmup 10 --seconds 30`.
+The goodput was 5,068, where 5,800 were expected. The p99s were 4.9 s for reads and 6.1 s for writes, and still rising at the end. A commit waited 23 ms for its order, where under 15 were expected, and a turn 38 ms to be admitted.
+The owner was 48% busy, and 0.7% of attempts were lost. No build without the change ran beside it, so this shows that the change is not enough, and not whether it helps.
 
 The figures are therefore from a model that drives the real sequencer in virtual time (ad62f71d). It has 700 bookings a second, steps of 7 to 11 ms, and five of twenty machines frozen as by `--steal`.
 

@@ -72,6 +72,20 @@ A folder's reads allocate on the caller's thread. And a layer gets 64 requests a
 A scan takes about 14% less CPU at each end, by the last pair of runs, and makes 270 to 290 MB a second. The client's threads then use 3.5 s of CPU in those 3.7 s, so it is the next limit, and the aim of 500 needs work there.
 On an aged model of 1.1 GB, at a load of about 100, a scan made 107 to 246 MB a second, against 78 to 142.
 
+### At 11 GB
+
+The generator was asked for 12,000 MB, which makes about 11 GB. This is bef11111 without LTO, on 32 cores that ran only this measurement, with the stores in memory. The fresh columns are single runs, made while a copy was being aged on other cores. The aged one has two, beside three runs of `peak`.
+
+| | round trips, fresh | s at 75bab9c5 | s at bef11111 | after 996,557 commits |
+| --- | --- | --- | --- | --- |
+| index range | 28 | 0.94 | 0.91 | |
+| join of payments, bookings and customers | 44 | 1.65 | 1.61 | 1.98; 1.81 |
+| join of customers, bookings and payments | 37 | 1.19 | 1.16 | 1.64; 1.52 |
+| `IN` list | 23 | 0.61 | 0.63 | 0.60; 0.64 |
+| scan that receives 5,036 MB, and 5,179 when aged | 2,477 | 21.6 | 17.0 | 20.0; 21.3 |
+
+The joins meet their 2.5 s. The scan meets its 200 MB a second, with 297 when fresh, against 233, and with 259 and 244 when aged.
+
 ## Thirty more shapes
 
 These were written afterwards, and ran through the shell at 1.1 GB. Nineteen took 13 to 53 round trips at once, among them upserts, `UPDATE … FROM`, row values, skip scans, merged unions and recursion. The other eleven:

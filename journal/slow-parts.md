@@ -194,3 +194,36 @@ The commit "Try a grace period that follows only the renewing thread's lag" has 
 
 A second reading of these changes found no loss or wrong answer. A commit that waits for its tenant's bytes can't land after it has been resolved as unsaved, since that bars its id.
 The five scripts pass. Slow links beside the watch for a stuck leader, and Ceph at a lower priority, were not tried.
+
+## The same faults, on an idle machine
+
+This is ae61f32f and the switch above, which was on only for the last column. It had link-time optimization, and ran at 2,300 a second, with four clusters side by side on 32 otherwise idle virtual cores. Each figure is one run, and 75bab9c5 did not run beside it.
+No request got an error, and every answer was right in the replay.
+
+| longest wait, s | [75bab9c5](#beside-the-release) | ae61f32f | its longest request, once begun | with the shorter grace period |
+| --- | --- | --- | --- | --- |
+| owner killed | 0.41 | 0.54, **but its p99 was high for 4.1 s, where 3 are allowed** | 0.47 | |
+| owner paused | **1.40** | **1.26** | 0.92 | **1.14** |
+| one hog | 0.11 | 0.30 | 0.24 | 0.14 |
+| four hogs | 0.38 | 0.47 | 0.24 | |
+| owner hears no client | **2.67** | **1.14** | 0.87 | **1.59** |
+| no client hears the owner | **2.94** | **1.69** | 0.89 | **1.99** |
+| its machine hears nothing | **1.49** | **2.06** | 1.18 | **2.84** |
+| etcd's leader killed | 0.52 | 0.42 | 0.42 | |
+| etcd's leader paused | 0.58 | 0.52 | 0.44 | 0.45 |
+| its flushes take 100 ms | **1.48** | **1.70** | 1.49 | |
+| its flushes take 1 s | 0.45 | 0.57 | 0.57 | |
+| OSD paused | 0.24 | 0.35 | 0.24 | |
+| gateway paused | 0.26 | 0.14 | 0.13 | |
+| 1% of packets lost | 0.62 | 0.65 | 0.56 | |
+| three times the load | 0.49 | 1.58 | 0.26 | 2.35 |
+| 5,000 new clients | **4.29** | **6.67** | 3.90 | **4.84** |
+| rolling restart | **5.31** | **4.25** | 0.97 | |
+| machine lost, and back empty | **5.20** | **2.31** | 1.18 | |
+
+**So 9 of 18 were within their bounds, where the aim is 15, and two took over 3.5 s, where it is none.** Of the eight earlier misses five are shorter and three longer, and none is cured. The rolling restart took 136 s.
+
+**The shorter grace period gained nothing,** and stays out. Its takeovers came after 0.5 to 0.7 s, as without it. It caused no needless failover.
+
+**Ten minutes without a fault miss their 0.25 s.** The longest waits of each minute were 0.33, 0.19, 0.11, 0.14, 0.16, 0.18, 0.23, 0.17, 0.30 and 0.27 s. No flush of the rig's own took over 0.06 s.
+A client's memory grew steadily from 3.2 to 6.9 MB in that time.
