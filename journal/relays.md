@@ -122,3 +122,8 @@ Seed 52567 also left a request waiting, once and before these cures. It did not 
 
 A third check read both cures, and looked for other ways to mix two owners' states: a later epoch on the same server, a drop, a recovery, a promotion and a relay that takes over. It found none, by reading alone.
 A relay that passes a manifest over keeps its head and its log, and refuses a job whose layers it lacks. The simulation through relays passed 6384 new seeds from 910000 on. Seed 52567 passed 13 more times, with the same totals in each.
+
+## An old client at a detached relay
+
+A program of 0.1.0 keeps its link to an owner that has become a relay. If that relay had not yet attached, its refusal was translated for the old protocol as `Unavailable`, which is an I/O error.
+One run of the suite showed it, after a move. The refusal now becomes `NotOwner`, so the program looks for the owner and goes on.
