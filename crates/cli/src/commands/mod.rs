@@ -15,7 +15,6 @@ mod drop;
 mod export;
 mod follow;
 mod fork;
-mod gateway;
 mod gc;
 mod hold;
 mod hot;
@@ -57,7 +56,6 @@ pub enum Command {
     Node(node::Args),
     Status(status::Args),
     Doctor(doctor::Args),
-    Gateway(gateway::Args),
     Run(run::Args),
     Link(link::Args),
     Import(import::Args),
@@ -95,7 +93,7 @@ pub enum Command {
     Queries(queries::Args),
     Console(console::Args),
     Token(token::Args),
-    Bench(bench::Args),
+    Bench(Box<bench::Args>),
     Completions(completions::Args),
 }
 
@@ -111,7 +109,6 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Status(args) => status::run(args),
             Self::Doctor(args) => doctor::run(args),
-            Self::Gateway(args) => gateway::run(args),
             Self::Run(args) => run::run(args),
             Self::Link(args) => link::run(args),
             Self::Import(args) => import::run(args),
@@ -149,7 +146,7 @@ impl Command {
             Self::Queries(args) => queries::run(args),
             Self::Console(args) => console::run(args),
             Self::Token(args) => token::run(args),
-            Self::Bench(args) => bench::run(args),
+            Self::Bench(args) => bench::run(*args),
             Self::Completions(args) => completions::run(args),
         }
     }

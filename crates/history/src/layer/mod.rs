@@ -11,7 +11,6 @@
 mod block;
 mod check;
 mod cut;
-mod directory;
 #[cfg(test)]
 mod fuzz;
 mod indexes;

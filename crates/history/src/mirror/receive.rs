@@ -78,7 +78,7 @@ impl History {
             }
         }
         let head = self.head();
-        self.mirroring().note_mirrored((head.version, head.time), through.unwrap_or_default());
+        self.note_mirrored((head.version, head.time), through.unwrap_or_default());
         Ok(())
     }
 
@@ -156,7 +156,7 @@ impl History {
         }
         announce(&records, &images);
         records.into_iter().zip(images).for_each(|(record, images)| self.append(record, images));
-        self.times().note_dated(&self.head());
+        self.note_dated(&self.head());
         Ok(())
     }
 }

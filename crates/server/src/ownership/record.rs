@@ -20,17 +20,17 @@ use tokio::time::{Instant, timeout};
 use super::lease::Verdict;
 use super::standby::Standby;
 use super::{Arrival, LeaseId, release_requests};
-use crate::access::authorization::{Requester, allow};
-use crate::access::chores::AwaitingTakeover;
-use crate::commit_store::groups::{Group, Groups};
-use crate::commit_store::keys::Key;
+use crate::authorization::{Requester, allow};
+use crate::chores::AwaitingTakeover;
+use crate::demand::Tracker;
+use crate::groups::{Group, Groups};
+use crate::keys::Key;
+use crate::newcomers::Newcomer;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::ownership::demand::Tracker;
-use crate::provenance::newcomers::Newcomer;
-use crate::recovery::{Suspensions, end_of_watermarks};
-use crate::region::KeptTies;
-use crate::request::{Profile, refusal};
+use crate::recovery::end_of_watermarks;
+use crate::refusal;
+use crate::request::Profile;
 
 /// How often to look at an ownership record again after losing a race for it.
 const RACES: usize = 3;
@@ -203,11 +203,7 @@ impl Node {
                                     self.archive.trusted_clock().date(),
                                 )
                                 .await?
-                                && self
-                                    .handovers
-                                    .release_requests
-                                    .share((database, *nonce), release_requests::ask(&group, &ownership))
-                                    .await? =>
+                                && release_requests::ask(&group, &ownership).await? =>
                         {
                             continue;
                         }
@@ -380,7 +376,7 @@ impl Node {
             }
             let (current, (), marked, region) = futures::try_join!(
                 key.get(),
-                Suspensions::of(self).heed_suspensions(group, &owner),
+                self.heed_suspensions(group, &owner),
                 end_of_watermarks(group),
                 self.region.read(group)
             )?;
@@ -391,10 +387,9 @@ impl Node {
             }
             // A new database must not need the pack store.
             if head.0 > 0 {
-                Box::pin(KeptTies::of(self).look_for_ties(group.number)).await?;
+                Box::pin(self.look_for_ties(group.number)).await?;
             }
-            let watermarks =
-                async { owner.history().checkpoints().go_on_after(marked).await.map_err(refusal::of) };
+            let watermarks = async { owner.history().go_on_after(marked).await.map_err(refusal::of) };
             if let ((), false) = futures::try_join!(watermarks, self.region.prepare(region, &owner))? {
                 return Ok(false);
             }

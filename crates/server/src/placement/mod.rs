@@ -8,7 +8,6 @@
 
 mod assessment;
 pub mod choice;
-mod escape;
 mod growth;
 mod plan;
 pub mod relaying;

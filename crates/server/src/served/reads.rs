@@ -6,10 +6,10 @@ use pagefold_format::Version;
 use pagefold_protocol::{At, Handle};
 
 use super::Served;
-use crate::access::caller::Caller;
-use crate::metrics::stages::Path;
+use crate::caller::Caller;
+use crate::reply::Reply;
 use crate::request::Read;
-use crate::request::reply::Reply;
+use crate::stages::Path;
 
 impl Served {
     /// Answers a read, or starts to. It does not wait.

@@ -5,7 +5,6 @@
 
 mod client;
 mod end;
-mod gap;
 mod jobs;
 pub mod proof;
 mod queue;

@@ -105,16 +105,13 @@ export async function clusterView(fields) {
   return [title("Cluster", quiet("Refreshes by itself.")), h("div.tiles", null, health, load), busiest, hot, list];
 }
 
-// The focus, a filter's caret and a table's scrolling outlast it.
+// A filter that is being typed in keeps the focus and its caret.
 function draw(place, content) {
-  const focused = place.querySelector(":focus");
-  const identity = (it) => [it.tagName, it.name, it.href, it.textContent].join();
-  const offsets = [...place.querySelectorAll(".scroll")].map((it) => it.scrollLeft);
+  const typing = place.querySelector("input:focus");
   place.replaceChildren(...h("div", null, content).childNodes);
-  place.querySelectorAll(".scroll").forEach((it, at) => (it.scrollLeft = offsets[at] ?? 0));
-  const successor = focused && [...place.querySelectorAll(focused.tagName)].find((it) => identity(it) === identity(focused));
+  const successor = typing && [...place.querySelectorAll("input")].find((it) => it.name === typing.name);
   successor?.focus({ preventScroll: true });
-  successor?.setSelectionRange?.(focused.selectionStart, focused.selectionEnd);
+  successor?.setSelectionRange(typing.selectionStart, typing.selectionEnd);
 }
 
 const tile = (figure, words) => h("div.card", null, h("strong", null, figure), words);
