@@ -1,4 +1,4 @@
-// npm install better-sqlite3 target/packages/pagefold-0.1.0.tgz && node examples/shop.js
+// npm install better-sqlite3 target/packages/pagefold-*.tgz && node examples/shop.js
 
 const Database = require("better-sqlite3");
 const pagefold = require("pagefold");

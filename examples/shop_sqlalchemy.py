@@ -12,5 +12,5 @@ def visit(db):
     db.execute(visits.insert().values(client="sqlalchemy"))
 
 
-# It runs beside other writers, and is called again if it loses a conflict.
+# It is called once, under the lock, and can't lose a conflict.
 transaction(engine, visit)

@@ -31,6 +31,17 @@ None of these was built.
 | Have the heartbeat send `End` after that second | The others would wait 1 s and not up to 4. But a handler that returns would then find its request lost, and give a busy error before its time. |
 | Make the connection usable after the jump | Its frames are gone with a mutex held and a call half made. Nothing tells that from a handler that is using its own connection. It gives I/O errors, as before. |
 
+## A connection after the jump
+
+On a local file the thread that timed out can use its connection again. Any other thread hangs on SQLite's mutex, which the jump has left locked, and takes the process with it. Here the first gets I/O errors, and the second hangs as well.
+These were tried on Ruby 3.1, in a preloaded toy that calls the handler under `rb_protect` and then gives up the wait.
+
+| what becomes of the jump | result |
+| --- | --- |
+| It is dropped, so that the program gets a busy error. | Ruby crashed. Done properly, it would still swallow `Thread#kill` and signals. |
+| It is resumed once `sqlite3_step` has returned. | **It works:** the program gets its `Timeout::Error`, and both threads can use the connection. It was not kept. An extension gets no call after that function, and a preloaded library can't get round it in a gem that has its own SQLite. |
+| It is resumed from inside our call. | Not built. From `xRead` it would leave a page in SQLite's cache that was never filled, and so risk a wrong answer. |
+
 ## Tried independently
 
 **A sweep with handlers that sleep 1 to 5 s.** Each of 3 databases had 7 processes, in both modes, of which 4 had such a handler. They took the lock and checked its ids, held rows of `RETURNING`,

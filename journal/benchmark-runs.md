@@ -76,7 +76,7 @@ The rest of this page was the manual's page of figures.
 ![Commits a second with 200 writers, on the first release](hot.svg)
 
 These are the figures from one machine. [fleet.md](fleet-runs.md) has those from separate machines, and
-[workload.md](../docs/workload.md) defines the scenarios. The machines are shared virtual ones, on which the same build varies by
+[benchmarks/workloads/README.md](../benchmarks/workloads/README.md) defines the scenarios. The machines are shared virtual ones, on which the same build varies by
 15% or more between runs, so every run is shown, in order.
 
 **Except in the next two sections and under [Hot rows](#hot-rows), every figure from here on is the first release's,** and so is the plot. Since then, validation by rows has doubled `hot` with a round trip, and made assigned ids as fast as
@@ -196,7 +196,7 @@ One writer is the best that a global lock could do:
 - The slowest writer made at least 85% of the mean with random keys, and 53% with the others. On the baseline it
   made three commits at most.
 - With serial keys every booking waits for one leaf, so the limit is about twice one writer.
-- All of [the checks](../docs/workload.md#quayline) ran after `hot` and `hot --mb 20`. The other Pagefold runs' databases got all but the
+- All of [the checks](../benchmarks/workloads/README.md#quayline) ran after `hot` and `hot --mb 20`. The other Pagefold runs' databases got all but the
   count of bookings, at the end of each round.
 
 The limit is the busiest leaf, which takes one commit for each write to etcd ([journal/hand-over.md](hand-over.md)).
@@ -264,7 +264,7 @@ Only `blobs` was lower in every round, by 6 to 18%.
 
 ## Hot rows
 
-Commit 1b1d6cb, with [columns and merges](../docs/rows.md#columns-and-merges): 200 writers, three replicas with fsync, packs in a folder, and 1 ms on every link. RC is
+Commit 1b1d6cb, with [columns and merges](../design/rows.md#columns-and-merges): 200 writers, three replicas with fsync, packs in a folder, and 1 ms on every link. RC is
 PostgreSQL at READ COMMITTED with its best number of clients, in the same run. The host was short of processors in the third round. Every check passed.
 
 ```sh
@@ -353,3 +353,8 @@ nearly fill, with packs in a folder. Commit 4869a18.
 That `text-keys` run met a mistaken escalated lock ([journal/scheduling.md](scheduling.md)); an earlier one did 6,581/s.
 After the fix, two runs on the Intel machine gave 25,957 and 26,365/s with 1.2 and 1.3% aborts, and `fts5` 455 and 495/s
 with 1.7 and 1.6%.
+
+## The commits behind the manual's figures
+
+The manual names no commits. Until 0.2.0 is measured as a whole, its figures are of 5645dc8, with these exceptions: the rows `hot` and `saas-queues` and the one later run of `fleet` are of e512f36a,
+the lone writer and the three runs of `fleet` that catch up are of 450b43d9, and the frameworks' own transactions are of f854fcd6.

@@ -37,12 +37,12 @@ This release only fixes bugs. [journal/bugs](bugs) has a file for each, with its
 ### What an operator of 0f4ad6b must do
 
 1. **Look at each database's `ids`.** 0f4ad6b gave `declared` to all that it made, under which a reader that polls `rowid > ?` misses rows. New ones get `exact`. Where you have set `loose`, set it
-   again after the upgrade, or it covers only `AUTOINCREMENT` tables. See [upgrades](../docs/upgrades.md).
+   again after the upgrade, or it covers only `AUTOINCREMENT` tables. See [upgrades](../CHANGELOG.md#upgrading-from-before-010).
 2. **Check `--files` and `PAGEFOLD_FILES`.** A pattern with no folder now means the folder in which the program starts, and no other: with `app.db=shop`, `data/app.db` is now a local file, and an `app.db` in what looks like another release of that folder is refused until its whole path is listed. A listed file can't be removed, renamed or truncated.
    A deployment that empties the program's folder, and does not make it anew, must put a note back: `echo moved >app.db`.
    So must you where a note was copied from another listed file, or a file has changed since it was imported without `--retire`. If a pattern ends in `*`, list the other files in its folder, as `!*.log`.
    `run` now puts a note there for every database that a `*` matches and the token can reach, including forks. Narrow a pattern such as `*.db=*` if the program goes through its folder.
-   **If each machine holds only some tenants, first name its files in full, or [move its databases](../docs/upgrades.md) under a prefix of its own.** Otherwise a job over the folder does every tenant's work on every machine. `run` says how many files it has added beside older notes.
+   **If each machine holds only some tenants, first name its files in full, or [move its databases](../CHANGELOG.md#upgrading-from-before-010) under a prefix of its own.** Otherwise a job over the folder does every tenant's work on every machine. `run` says how many files it has added beside older notes.
 3. **Set `PAGEFOLD_URL`** wherever a URI has `url=` and the token is in the environment, or add `token=`.
 4. **Look for backups that went astray.** `--to file:///mnt/x` wrote to `./file:/mnt/x`. That form, `host:/x` and `~/x` are now refused, for `--packs` too.
 5. **Upgrade the extension, the command and the Python and Node packages too.** Many of the fixes are in them.
@@ -72,7 +72,7 @@ This release only fixes bugs. [journal/bugs](bugs) has a file for each, with its
 - A connection with an attached local file takes the exclusive lock where half of a commit could otherwise be saved.
 - Under `writers=one`, `ALTER TABLE … ADD COLUMN … CHECK` is no longer busy in a transaction that has the lock.
 - A forked child closes the sockets that it inherits from the extension, so a dead parent's lock is free at once.
-- A connection with a trace callback of your own is validated by rows, and [fails as any other does](../docs/compatibility.md#your-own-trace-callback): after a lost `COMMIT`, its next statement rolls it back.
+- A connection with a trace callback of your own is validated by rows, and [fails as any other does](../crates/sqlite/README.md#trace-callbacks): after a lost `COMMIT`, its next statement rolls it back.
 - With `auto_vacuum` and `PAGEFOLD_SQLITE_INTERNALS=off`, `page_count` and `freelist_count` are refused inside a transaction or a query while pages are free.
   So are `page_count` and `sqlite3_serialize` while such a count is open.
 - The extension refuses a VFS shim, and a SQLite that was built with `SQLITE_DEFAULT_LOCKING_MODE=1`.

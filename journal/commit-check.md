@@ -1,6 +1,6 @@
 # Checking what commits, instead of inferring it
 
-[docs/rows.md](../docs/rows.md#what-is-checked-and-what-is-trusted) lists the checks. This is why they exist, and why they have
+[design/rows.md](../design/rows.md#what-is-checked-and-what-is-trusted) lists the checks. This is why they exist, and why they have
 that form.
 
 ## The problem

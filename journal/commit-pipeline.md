@@ -180,3 +180,5 @@ But `prepare` took over 100 µs in all three, and in the further run it still to
 
 The chief suspect is 9e8c4417, since which other writers are [remembered for ten minutes](few-busy-errors.md#a-quiet-site) and not for 2 s. The lone writer would then go by rows, which costs just those two times.
 That would be the price of a quiet site without busy errors, and might be part of the fleet's cost too. It had no switch, so **this is not shown**. Compare `row_share` next. No code was changed.
+
+It was that rule. [notices-and-new-processes.md](notices-and-new-processes.md) has the cure, and later figures.

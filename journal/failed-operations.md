@@ -71,7 +71,7 @@ If the application starts another statement instead of rolling back, the trace c
 one statement. The code matters. A program may answer a busy `COMMIT` by inserting more and committing later, as it
 can on a local file. If that insert were merely busy, it would retry it, and the second half of its transaction would be
 saved. So the code is one after which SQLite is documented to roll back: `SQLITE_INTERRUPT`, or after an outage perhaps an
-I/O error. A connection that is [unheard](../docs/compatibility.md#your-own-trace-callback) stays poisoned until it rolls back.
+I/O error. A connection that is [unheard](../crates/sqlite/README.md#trace-callbacks) stays poisoned until it rolls back.
 
 At first only the file failed that statement. But a query of a virtual table comes to the file from inside the module, where
 the code had to be a busy one. Now the statement is always interrupted, before any module has run. The file still fails it

@@ -173,6 +173,16 @@ For each of the others there is a second program that makes the same calls, and 
 
 0.1.0 freed the first two, by saving the rest of a failed transaction alone. With the third it saved each write alone while every `commit()` failed, as a local file does after a disk's error. A local file stops Laravel in the same way after a busy `COMMIT`.
 
+A later trial ran Laravel 8.83's own database layer on a local file, with one `COMMIT` made busy, and changed only what PDO's `commit()` then does.
+
+| after the failed `COMMIT` | the next two jobs |
+| --- | --- |
+| Nothing, as today. | Both fail with "There is already an active transaction". |
+| SQLite has rolled back, and the error says "Lost connection". | The same. Laravel takes it for a lost connection, but does not connect again for a transaction. And a file can't word that error. |
+| PDO's `rollBack()` is called. | Both are saved. Only PHP code can make that call. |
+
+So no cure below PDO is known. The Python programs were not tried again, since each still makes the same calls as one that the cure would rob.
+
 ## Found by the whole suite
 
 **A transaction that rolled itself back stayed failed.** In one replay under the random scheduler, an `INSERT OR ROLLBACK` broke a constraint and was given an empty transaction, where SQLite leaves none.

@@ -1,6 +1,6 @@
 # The fault check: what it is built on, and what it found
 
-[docs/fault-check.md](../docs/fault-check.md) says how to run it and what each checker answers for.
+[crates/audit/README.md](../crates/audit/README.md) says how to run it and what each checker answers for.
 The [last part](#the-wider-check) says what the check first missed, and how it was widened. All figures are from 2027-01-04, on 8 cores of a 32-core machine whose load average was 35 to 80.
 
 ## The problem

@@ -11,7 +11,7 @@ server and its client, and what was tried. None of it is known to lose data.
 | A supervisor does not notice one stuck task, other than the chores. | [The chores are now watched](bugs/stuck-chores-go-unnoticed.md). Nothing tells any other task from one that waits for a store which is down. |
 | A later write of the log waits while the same store fails an earlier one. | [What is durable in the same write](bugs/one-database-delays-anothers-answers.md) no longer waits. To settle writes out of order was not tried. |
 | Two databases that are stuck make a failover of a third in their group count as stuck. | [One no longer does](bugs/one-stuck-database-fails-anothers-failover.md). A refusal does not say whose trouble it is. |
-| Behind some broken links etcd keeps a leader that commits nothing. A client that can't reach a live owner only gets errors. | Not tried. The second needs one server to relay for another. |
+| A client that can't reach a live owner only gets errors. | Not tried. It needs one server to relay for another. |
 | `gc` can time out while its database is moved constantly. | Only read. Collection waits 15 s after each takeover for readers to pin again, and must. So it can't run while moves come faster. |
 | A lone `VACUUM` was once busy with no fault. | It did not repeat in 717 runs: alone, and beside three writers with `BEGIN`, `IMMEDIATE`, `EXCLUSIVE` and `RETURNING`, on 0.2 and 8 MB. |
 | A gateway does not start while Ceph is full. | Only the supervisor's part was read. Which of the gateway's writes waits was not traced. |
@@ -28,11 +28,11 @@ Most of these had been read in the code or seen once. Each now has a script with
 | `failover/moves_after_crash_stall_writers` | One write waited through 12 moves. With no crash it took one. | To hand on what is left of the 3 s would shorten a holder's time to find its owner. |
 | `failover/gc_waits_during_moves` | It still waited after 27 moves in 61 s. With none it took 16 s. | See above. |
 | `replicas/failure_in_retirement_stops_group` | The group stayed down. With an empty store the window was 0.2 s, and the first script missed it. So the successor now starts late. | The rule for rejoining is argued for three voters. |
-| `replicas/leader_that_commits_nothing_stays` | With packets of over 1,400 bytes dropped, a commit failed after 71 s. With all dropped it took 0.8 s. | A supervisor would have to tell this from a slow disk, where an election does harm. |
+| `replicas/leader_that_commits_nothing_stays` | With packets of over 1,400 bytes dropped, a commit failed after 71 s. With all dropped it took 0.8 s. | [Fixed since](slow-parts.md#a-leader-that-commits-nothing). |
 | `replicas/unreachable_owner_gives_only_errors` | No read in 30 s. | It needs a relay. |
 | `cluster/hung_member_is_never_replaced`, `damage_in_upgrade_is_never_replaced` | Not replaced in 7 and 2 minutes. A plain crash was, within 20 s. Both use a wrapper round etcd, as we know no such damage. | Neither a hang nor a new release's refusal [proves damage](erasure.md). |
 | `load/stuck_task_goes_unnoticed` | With one worker held, a database took no commit for 61 s, and `status` succeeded. | See above. |
-| `load/tenant_slows_its_neighbour` | The median commit went from 6 to 69 ms. | It needs shares of the commit store's time. |
+| `load/tenant_slows_its_neighbour` | The median commit went from 6 to 69 ms. | [Fixed since](overload.md#a-tenants-bytes-in-the-log). |
 | `load/own_flood_of_opens_shuts_tenant_out` | 14 s for an open, after 2,000 creations whose clients were dead. Another tenant did not wait. | A creation can't be cancelled at any point. A line of their own would help. |
 | `operator/missing_names_delay_other_group` | 7.7 s against 0.3. Three tries showed nothing, since a token for `*`, or none, waits in no line. | To change lines for the catalog and back would put each creation at the end twice. |
 | `operator/damaged_pack_ends_old_connection` | The open connection failed, and a new one read the same version. | The client would have to compare earlier commits too. |

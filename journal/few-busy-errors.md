@@ -62,8 +62,75 @@ A conflict costs that request, even with Laravel's own retries, and saves nothin
 An independent sweep sent 200 requests to `php -S`, most on one persistent connection. They lost at a write or at `COMMIT`, and then wrote on, committed again, rolled back or died.
 What was saved was just what had been confirmed, and no later request failed for it. FPM itself was not tried.
 
+## A new table's first line
+
+Nearly all of the shop's losses in new processes were for the ids of `orders`. All 32 workers took one at once, since a new table let 32 hold them. When one rolled back, nobody was left to fill its
+vacancy, so one, then four and then sixteen of the others were dropped. A line now starts at four, and grows by one with each commit as before.
+
+| busy in each process's first six requests, three paired runs on a loaded machine | starting at 32 | at 4 |
+| --- | --- | --- |
+| orders | 7.8, 8.8 and 15.2% | 3.0, 3.5 and 4.3% |
+| bookings | 1.0, 1.3 and 3.1% | 1.3, 1.8 and 3.1% |
+
+## Rows, and then a full-text index
+
+In the generated mix of seed 10, one kind causes nearly all losses. It reads and sets one counter, takes exact ids, and then waits for a second among the writers of a full-text index.
+It is 8% of the mix, so most processes meet it for the first or second time. A new process locks the counter as a row, one that knows better locks its page, and neither waits for the other.
+
+We had the owner take the whole tree for a lock on rows, where the last holders of such locks had committed pages. A loss as rows also no longer counted as a sign that the kind can go as rows.
+A second form had every reader of such a tree ask, however long ago it was written. That is 13939e3a, and it was removed.
+
+| aborts in two runs of 8 s, on a loaded machine | 32 writers | 100 writers |
+| --- | --- | --- |
+| before, beside the first form | 9.2 and 11.1% | 19.1 and 18.3% |
+| the first form | 7.9 and 9.3% | 20.0 and 10.9% |
+| before, beside the second | 9.9 and 16.0% | 14.7 and 21.7% |
+| the second form | 12.3 and 11.3% | 14.8 and 17.6% |
+
+Losses on the counter remained, and we did not find by which way. But no lock could save a first attempt that has been given ids behind another's: it can't commit those as pages.
+A cure has to tell a process before its first statement that this kind needs pages, and the owner's hints have no field for that.
+
+## pretix and Redmine
+
+Each had 8 workers take 120 requests under `pagefold run`, from their first write on. In every run the database held exactly what had been acknowledged. These are single runs of 75bab9c5.
+
+| failed requests | a local file | `writers=one` | `writers=many` | and `ids loose --exact` |
+| --- | --- | --- | --- | --- |
+| Redmine 5.0, new issues | 34 and 42 | 0 | 8 | not run |
+| pretix 2026.8, orders by its API | 103 | 10 | 10 | 11 |
+
+pretix's were all busy errors. Of the last eleven, six were in the code that stores a setting of the event, outside the order's transaction. Redmine's were not looked into.
+
+## Beside PostgreSQL
+
+These are medians of three runs of f854fcd6, built without LTO, on an idle machine of 32 cores. Each engine had three replicas, 1 ms on every link and half of the cores, of which the delaying relay took four.
+Runs were of 5 s with 32 warm processes, no request was tried again, and every saved order was checked. SQLAlchemy and Node ran a simpler form of the shop, with no savepoints or rollbacks.
+
+| with `ids loose --exact`, a second | Pagefold | PostgreSQL | ratio in each pair | busy |
+| --- | --- | --- | --- | --- |
+| Django, orders | 470 | 615 | 0.76 to 0.79 | 0.15% |
+| Django, bookings | 459 | 598 | 0.76 to 0.80 | 0% |
+| SQLAlchemy's ORM | 580 | 746 | 0.71 to 0.79 | 0.03% |
+| Knex, with our package | 831 | 1,138 | 0.68 to 0.73 | 0.10% |
+| better-sqlite3 with our package and a bare `BEGIN` that awaits, against `pg` | 65 | 1,381 | 0.05 | 0% |
+
+The goal of 0.8 is missed. For Django the client and the servers use about 19 ms of processor time for an order against PostgreSQL's 16, and the whole difference is the client's.
+The last row is the lock's rate. Our package takes it for a bare transaction that awaits, since others may write in that. With no `await` the same code committed as rows, but was not timed.
+
+Among 200 processes, 0.13% of orders and 0.35% of bookings were busy. With all 32 cores, `bench-orders --through loop --ids loose --exact orders` made 908 a second (899 to 1,031).
+
+| with no setting | aebd363 | f854fcd6 |
+| --- | --- | --- |
+| orders a second | 52 (50 to 53) | 48 (45 to 52) |
+| bookings a second | 96 (91 to 98) | 116 (114 to 116) |
+| busy bookings | 1.8% (1.8 to 1.9) | 1.02% (0.5 to 1.05) |
+| busy in new processes: orders | 12% (4.9 to 12.6) | 2.9% (1.6 to 3.2) |
+| the same: bookings | 16% (13 to 28) | 1.7% (1.5 to 2.1) |
+
 ## Not done
 
-One generated mix (seed 10), which changes rows and then a full-text index, still loses 16% of its attempts. Seed 12, whose insert is only ever undone, loses 4.5%.
+Seed 10 still loses 9 to 22% of its attempts. Seed 12, whose insert is only ever undone, loses 4.5%.
 
 Two small gains for the lock remain. `transaction(fn)` goes to the back of the line after each busy timeout, and a grant after a long wait is confirmed by another round trip. A transaction under the middleware no longer stands in line twice.
+
+The first 32 runs of a query and the ten minutes have since been narrowed: see [notices-and-new-processes.md](notices-and-new-processes.md).

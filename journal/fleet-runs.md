@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 4,000 databases and 600 GB carried 80,000 transactions a second for ten minutes on 114 small machines. **A run on 550
-[failed](#the-run-on-550-machines-failed), and nothing has been run on 1,000.** [workload.md](../docs/workload.md#driving-from-many-machines) has the commands, and
+[failed](#the-run-on-550-machines-failed), and nothing has been run on 1,000.** [benchmarks/workloads/README.md](../benchmarks/workloads/README.md#driving-from-many-machines) has the commands, and
 [journal/fleet.md](fleet.md) what broke on the way. Runs on one machine are in [benchmarks.md](benchmark-runs.md).
 
 | | |

@@ -4,7 +4,7 @@
 
 Pagefold came near PostgreSQL on Quayline, and then collapsed on TPC-C's ordinary schema and on the usual write of Rails. Each
 hand-written scenario shows only the trouble that its author thought of. So `pagefold bench generated` draws schemas and mixes from
-seeds, and holds each to one rule: more writers never make it slower. [docs/workload.md](../docs/workload.md#generated-workloads) says what it draws.
+seeds, and holds each to one rule: more writers never make it slower. [benchmarks/workloads/README.md](../benchmarks/workloads/README.md#generated-workloads) says what it draws.
 
 ## The design
 

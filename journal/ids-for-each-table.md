@@ -34,6 +34,29 @@ Names and roots alone were not enough. Each of these left a listed table with lo
 The price is that a crash just after a rename, or a fork from before one, makes all ids exact until they are set again. An owner that has not seen the earlier schema still
 misses a table that was renamed and vacuumed while a new one took its name. Storing a hash of the columns in the list would cure both.
 
+## One commit at a time
+
+That hole was real, and needed no crash. With a column added to the renamed table, an owner that saw all the steps at one look missed it too. The fault was to compare two schemas that are many commits apart.
+
+| option | why not |
+| --- | --- |
+| A hash of the columns in the list | It cures the crash, and not the added column. |
+| Count every table that can't be proved to be another | Django makes tables anew in most migrations. Each would join the list in silence. |
+| Put the list in the commit that changes the schema | It needs a new kind of record in the log, the packs, checkpoints and the mirror. |
+| **Store which schema the list is right for, and follow each commit since** | Chosen. The history has them all, so the list no longer depends on when an owner has looked, or which. |
+
+The stamp is the schema's cookie and a hash of its tables. An owner goes back through the versions of page 1 until it finds that cookie. If the hash differs or the version has expired, all ids are exact until they are set again.
+The guesses for an owner that had not seen the earlier schema are deleted, and a crash after a rename no longer makes all ids exact. The price is that a fork from before any change of the schema does, and that each change stores the list.
+
+### An independent check
+
+Random renames, remakes, drops and added columns, up to four to a commit, were mixed with `VACUUM`, restores, forks, purges and crashes. In 5 of 285 histories the listed rows ended in a table with loose ids.
+All five had one commit that both renamed the table and made it anew. A sixth case, found by reading, only renames: drop `archive`, rename `orders` to it, and add the column that the old one had. That passed for a `VACUUM`.
+
+A table with the listed one's root and its rowid in `sqlite_schema` now always counts, and only such a one proves that the listed one has been found. Otherwise, if the name has gone and any other table has changed, all ids are exact.
+A second run showed that this ended as soon as any table took the missing name. It now lasts until the ids are set again.
+A copy under another name is still missed if a third table takes the listed name in the same commit. The schema then looks as after a remake beside a new table, which is too common to make all ids exact for.
+
 ## Enforcing it
 
 The first plan was to tell writers `exact` until the owner had read a new schema. That would have mixed exact and loose holders in every table after each takeover, and they make each other lose.

@@ -1,6 +1,6 @@
 # Ids that SQLite assigns
 
-[docs/rows.md](../docs/rows.md#ids) says what is promised. The figures are in [rows.md](rows.md#where-it-stands).
+[design/rows.md](../design/rows.md#ids) says what is promised. The figures are in [rows.md](rows.md#where-it-stands).
 
 ## The problem
 
@@ -59,7 +59,7 @@ start to end, so a process first watches it twice with the whole database.
 A predicate lock is weaker than the whole database in one way. It covers one statement, and the application can add to that statement's
 transaction after its row is out. An outside check did so with a blob and with a replaced trace callback, neither of which can be stopped,
 and in one case nothing ever reported the loss. Every failed commit under a predicate lock now fails the connection's next use.
-Since then such a blob or write [fails alone](../docs/rows.md#returning-outside-a-transaction).
+Since then such a blob or write [fails alone](../design/rows.md#returning-outside-a-transaction).
 
 With exact ids, such a statement must also wait until every earlier id is durable, since an earlier holder could die. So those still go one
 at a time, though only in their own table. We see no way round that under promise 8.

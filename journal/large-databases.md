@@ -30,9 +30,53 @@ Having the client name its pages for a check would have no limit at all, but nee
 
 It kept two copies in `TMPDIR`, to see which pages clearing had changed. It now keeps one, and the pages' hashes. To need none, clearing would have to work on a stream, but it has SQLite rebuild full-text indexes in the copy.
 
-## What is not done
+## Dropping an index
 
-- **`DROP INDEX` still stops its table's writers** while SQLite reads the whole index, and the owner hashes each page out of the digest. For 353 MB that took 5.9 s of the server's CPU and 2.7 s of the client's, mostly in turn, and at a load of 130 the longest write waited 17 s. The cure is to do both on a snapshot and lock only to catch up.
-  That needs a staged layer of frees from which pages can be taken back, and a validator that lets the freed set differ from what SQLite saw. Dropping the name first and the pages later would leave a version that fails `integrity_check`.
-- **Two batch jobs can still hand a table to each other** past the writers that wait. The second is granted its trees as the first ends, before those have made their round trip. It should first let them commit, as a change of the schema does.
-- **Directories still take 40 bytes for each stored page.** Packed, with whole hashes, they would take about 22. A database with a file of the present reads none, which removes the case that broke.
+`DROP INDEX` stopped its table's writers while SQLite read the whole index and the owner hashed each page out of the digest. For 353 MB that was 2.7 s of the client's CPU and 5.9 s of the server's, mostly in turn.
+
+| | |
+| --- | --- |
+| Dropping the name first, and the pages later | It leaves a version that fails `integrity_check`. |
+| Showing SQLite an empty root, and having the owner free the tree | The validator would have to free pages that the commit does not name, and the owner would still hash them under the lock. |
+| Hashing on more threads | It only divides the wait, which grows with the index. |
+| **Dropping it on a snapshot, and catching up** | It is [the build](online-index.md) in reverse, and the same code follows the tree's pages from version to version. The validator is unchanged. |
+
+A staged page can't be taken back, but a layer of frees is tiny, and so is written only at the end. Until then the owner keeps the set, and its share of both hashes. Each round names the whole set and a later version,
+and only the pages that have come, gone or changed are read. The last round has the lock. An index of up to 4,096 pages has only that round, so that it is usually still alone and costs nobody an attempt.
+
+It is for a statement outside a transaction. Inside one, a savepoint could bring the index back. Nine drops of 40 MB with overflowing keys ran beside three writers, three of them through a `kill -9` of the server.
+None lost an attempt, and `integrity_check` and `verify` passed after each. A server of 0.1.0 gets the old way.
+
+Beside 400 transactions a second, the longest write during the drop of 353 MB fell from 5.7 s to 0.095, and aborts from 1.4% to 0.16%. The drop itself took 6.3 s before and 6.7 now. That is one run of each, side by side on a busy machine.
+
+One later pair ran side by side on 32 cores that ran only the measurement, without LTO, with an index of 353 MB and 400 transactions a second. The longest write beside the drop took **47 ms** at bef11111, and 2,840 ms at 75bab9c5.
+The drop itself took 4.1 s, against 3.0.
+
+## Between two batches
+
+The second batch was granted its trees as the first ended, before those who had waited could make their round trip. To let just those commit would not do: each process would get one write for each batch, and fall ever further behind.
+So they get time, which is half as long as they were kept waiting, from 20 to 400 ms. The upper bound is below the 500 ms that a batch waits where it can't ask its busy handler.
+
+The next batch takes its place at once, and only lets others pass. Had it waited outside, whichever batch asked first afterwards would win, and one could starve the other. One that has already done much, or changes the schema, does not wait, since it could lose.
+
+Two jobs of 6,000 cold rows at a time ran for 24 s beside 200 transactions a second from eight processes, once, at a load of 170. The main job fell 20 s behind before, and 7 s now. That is no cure:
+a batch took seconds there, and 400 ms are then too few. A longer respite needs a batch that waits longer without its busy handler.
+
+In the same later pair as the drop's, beside batches of history, the main job's longest write took 5.0 s at bef11111, and 18.3 s at 75bab9c5. Its p99 was 4.4 s, against 17.1.
+
+## Directories
+
+One took 40 bytes in memory for each block. Each of an entry's numbers is now kept less the least of its column, in as few bytes as that needs, and is searched in place. A pack of images takes 12, of which 8 are the hash.
+So 60 GB need 176 MB, computed, and a cache of 1 GiB has 198 for them. Blocks with deltas of many versions take a few bytes more. Shorter hashes would have halved that, and weakened the check.
+Stored directories are unchanged, so a miss still decodes 2,048 entries.
+
+## The run at full size
+
+`scripts/bench-large` makes the database with SQL, since the workload's own loader inserts row by row. Its pages are therefore fuller, and in better order, than use would leave them.
+It has passed at 80 and 160 MB, with Ceph and two relays. There the oldest version moved on by itself, but the expired history was too little to be rewritten. It has not been run at 20 GB.
+
+## An independent check
+
+Some 140 indexes with overflow keys, unique or not, were dropped beside three writers with savepoints and two batch jobs, at pages of 512, 1,024 and 4,096 bytes. The runs had kills, moves, relays, purges, a follower, or a server of 0.1.0.
+`integrity_check`, the sums and the acknowledged rows were right, and so were earlier versions and a fork. Half of the runs ended with `verify --all`, which passed, on the follower and under 0.1.0 too.
+One false error showed: a drop is busy if its database moves to a server of 0.1.0 meanwhile. The databases were small, so reads from a cold disk were not tried.

@@ -1,6 +1,6 @@
 # Loose rowids in any table
 
-[docs/rows.md](../docs/rows.md#ids) says what is promised, and [ids.md](ids.md) how SQLite is made to pick an id that the owner has
+[design/rows.md](../design/rows.md#ids) says what is promised, and [ids.md](ids.md) how SQLite is made to pick an id that the owner has
 chosen. This is about the tables without `AUTOINCREMENT`.
 
 ## The problem

@@ -24,7 +24,7 @@ Most of those later fixes have had no independent trial of their own.
 
 ## Limits that a local file shares
 
-[docs/limits.md](../docs/limits.md) has seven. Five of their scripts run the same program on stock SQLite and demand the very same result. The repeatable function's control was to be PostgreSQL,
+[docs/compatibility.md](../docs/compatibility.md#limits-that-can-leave-work-half-done) has seven. Five of their scripts run the same program on stock SQLite and demand the very same result. The repeatable function's control was to be PostgreSQL,
 but a retry loop on a local file shows the same once the function reads before it writes. The other two scripts assert what the manual says happens next.
 
 ## What it costs

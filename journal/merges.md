@@ -1,6 +1,6 @@
 # Columns and merges
 
-[docs/rows.md](../docs/rows.md#columns-and-merges) says what is merged. This entry says why it is built so.
+[design/rows.md](../design/rows.md#columns-and-merges) says what is merged. This entry says why it is built so.
 
 ## The problem
 

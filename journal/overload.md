@@ -129,3 +129,31 @@ Each pair ran side by side on a host with a load of 110 to 250, so only the rati
 So steady load costs what it did, and the short overloads were 10 to 21% worse. The last row shows that the added round trips are not admission's. Each new process spends about a hundred more, since
 [its first 32 runs of a lookup](../crates/client/src/write_predictor.rs) begin as a writer's do. With only that rule off, 3.2 became 2.1.
 It fades in a process that lives on. None of this explains the crowd, whose clients only read, and which was not run again.
+
+## Three times what it carries
+
+`bench peak` ran against three machines of one core, with 100 processes and `--deadline 1s`. "Best" is the most that one thread in each process was served. Three times that was then offered by six threads in each.
+Each figure is one run. The four clusters of that run lost much time to their host, and not evenly, so compare only within a row.
+
+| served a second | best | three times, with a busy timeout of 5 s | with 100 ms, and no retry |
+| --- | --- | --- | --- |
+| aebd363 | 2,087 | 2,648 (1.27) | 1,982 (0.95) |
+| 75bab9c5, `PAGEFOLD_RELAYS=auto` | 5,580 | 5,964 (1.07) | 6,492 (1.16) |
+| 75bab9c5, no relays | 2,247 | 1,692 (0.75) | 1,991 (0.89) |
+| ae61f32f, `auto`, in [a later run](slow-parts.md#the-same-faults-on-an-idle-machine) | 7,351 | 7,290 (0.99) | 8,056 (1.10) |
+
+A ratio above 1 means that six threads fill batches better than one, or that the host had become quicker.
+
+## A crowd's first transactions
+
+Beside 5,000 new clients, the older ones' writes took up to 3.7 s and their reads 1.1 s. Relays answered the reads, but each write stood in the owner's queue behind thousands of newcomers, each of which is sent up to 192 KB of pages.
+So the line for new processes is back, without its table of when each had come. A request already says that its process has seen nothing of the database. That also leaves a new owner's clients out of it.
+
+Pacing `accept` was weighed, and not built. A failover's clients and its relays would wait in the same backlog.
+
+## A tenant's bytes in the log
+
+While another tenant writes, a tenant's commits of over 8 KB share 128 KB on each server, each until it is answered or for 25 ms. A large one takes all of that, as before.
+Beside 24 databases that commit 50 KB without a pause, a neighbour's median went from 5.0 to 26.4 ms before, and from 4.9 to 6.6 ms now. The second is of a debug build, and both are single runs on a busy host.
+
+Counting every commit's bytes was rejected: two tenants that each run the main job would have held each other to some 50 commits under way. What the flooding tenant loses was not measured.

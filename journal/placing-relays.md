@@ -16,6 +16,8 @@ The owner keeps a *roster* in the commit store, and sends a letter to each serve
 
 ## How many
 
+These were the first rules. [settling.md](settling.md) has what real machines changed in them.
+
 Two once the owner's machine is half full, more whenever they are half full, and fewer after five minutes below a quarter. One more at a time was the first plan. But each step takes some 8 s to show
 in the reports, and the busiest database needs six to sixteen. So the count goes straight to what would leave them 40% full, and doubles if a relay is saturated, since its demand can't be seen then.
 
@@ -75,3 +77,44 @@ A run with no fault had a longest read of 565 ms in the second pass, so single f
 
 The targets are 100 ms for a read when a relay fails, and 1.5 s for a write when the owner does, at 5,900 a second. Neither is shown yet. Of an owner's failover, opening the database took 190 ms.
 The rest is probably its lease, which a late server lengthens, but that was not measured.
+
+### At 5,900 a second
+
+These are single runs on 32 cores that ran nothing else: seven relays and an owner of one core each, with their network charged, links of 1 ms and 300 processes. Time counts from when a transaction was due,
+so it includes the wait for one of its process's threads.
+
+| longest read and write, in ms | two threads | eight threads | taken over after |
+| --- | --- | --- | --- |
+| a relay is paused, before the two changes below | 193, 216; 160, 221 | | |
+| a relay is paused | **70**, 152 | 42, 154 | |
+| a relay is killed | **52**, 88 | 35, 77 | |
+| the owner is killed | 811, **971** | | 0.35 s |
+| the owner is paused | 1,778, **1,860** | 2,916, **4,080** | 0.83 and 1.36 s |
+
+Reads are repeated after 10 ms, and yet some took 190. The likely cause was that both threads of a process had writers at the paused relay. Now a new transaction avoids a relay that has left another waiting, and a short writer leaves one
+that has not answered a probe for 30 ms. The two were not measured apart.
+
+**A paused owner misses its 1.5 s.** Opening the database took only 40 to 60 ms, so nearly all of the time to the takeover is its lease's grace period. That is four times its worst recent lag, and it had done its first fold half a minute before.
+The rest comes afterwards: 0.6 s for the kill, 1.0 s for the shorter pause, and 2.7 s for the longer. The 0.6 s are not explained. In the longer pause the second for which clients wait ran out, so each would look for the owner, and dial five more relays.
+They now wait for 2.5 s while the owner is silent to them too. **That change showed no gain.** These are single runs with it, at 98fb0a7e, in the same setting and without LTO. The run with two threads had no other fault before it.
+
+| longest read and write, in ms | two threads | eight threads |
+| --- | --- | --- |
+| no fault | 47, 84 | 36, 80 |
+| a relay is paused | | 44, 138 |
+| a relay is killed | | 28, 85 |
+| the owner is paused | 1,876, **2,114** | 2,867, **4,260** |
+
+No run had an error. The times of the takeovers were not recorded.
+
+The same runs had 12,000 and 14,000 a second offered, once with the owner killed while only 8,700 were served. Each was checked after it had ended, and every count was exact.
+With `auto` and 5,900 a second from the first moment, four relays served 1 s after the owner was saturated, and seven after 9 s. The backlog had not drained when that run of 12 s ended.
+
+### More rounds of the fault check
+
+| round, with two relays for each database | outcome |
+| --- | --- |
+| 150 s with the usual features | all promises kept |
+| 180 s with two cells and a promotion | the same |
+| `watch` for 140 s with TLS and tokens, on four servers of 0.1.0 that were upgraded one by one under load, and then killed, paused and stopped | the same, with 16,000 commits through relays |
+| 120 s of faults of relays and servers alone, after the changes to the client above | the same, with 40,000 commits through relays. An owner that was cut off from its relays still cost 2.3 s at most. |

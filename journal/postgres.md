@@ -2,7 +2,7 @@
 
 A team that outgrows one SQLite file would otherwise move to PostgreSQL, so that is the system to keep up with. A study had
 compared the two with C drivers that are not in this repository. We wanted a comparison that anyone can repeat with one command,
-and that a PostgreSQL expert would accept. [docs/workload.md](../docs/workload.md#postgresql) says how to run it.
+and that a PostgreSQL expert would accept. [benchmarks/workloads/README.md](../benchmarks/workloads/README.md#postgresql) says how to run it.
 
 ## One workload, and not a twin
 

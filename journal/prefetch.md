@@ -1,6 +1,7 @@
 # Prefetch
 
-The guess at lookups that is described here has since given way to [a scout](scout.md), and batches now overlap.
+**The figures here are of the first design, with one batch of 1 MB at a time.** [The scout](scout.md) has today's. It has replaced the guess at lookups and the inference of a tree's order,
+and up to four batches of 2 MB are now in flight. What is left of this design is the guesses for scans, long values, gaps, a parent's other children and file order, and the way of opening.
 
 ## The problem
 
@@ -26,7 +27,7 @@ one row changes, a warm scan asks for one page.
 A prefetched page enters the read set when SQLite reads it, like any other. A writer still locks a leaf that
 was written in the last second.
 
-## The figures
+## The figures at the time
 
 `pagefold bench cold --on server --round-trip 1ms`. Each case is a new process, and includes opening, but for
 the last two. Tables have about 5,000 leaves, filled in random order. Counts are exact, and the same on a
@@ -141,8 +142,8 @@ At 23cab19 these shapes still took a round trip for most pages. Three rules were
 
 The other cases did not change. The price is in bytes: `in-select-sparse` receives 20 MB where it received 4.
 
-## What is not predicted
+## What was not predicted
 
-Lookups by a computed key, from rows that were themselves looked up, from an index scan that filters out most rows, or
-by the application's own collation are not followed. They gain only from the last rule above, so where they touch few
-of a tree's leaves they take a round trip for each.
+The scout follows all of these but the last. Lookups by a computed key, from rows that were themselves looked up, from an index scan that filters out most rows, or
+by the application's own collation were not followed. They gained only from the last rule above, so where they touched few
+of a tree's leaves they took a round trip for each.

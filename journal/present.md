@@ -44,6 +44,32 @@ At 11 GB, with a cache of 1 GiB and after 830,000 commits:
 
 The second row includes a rewrite of layers that ran beside it at 12 MB a second, and an earlier one had closed the aged layers. The run was not repeated without that.
 
+## Waking fewer threads
+
+In a profile of the model, futexes took 15% of the server's time, and the reads themselves 1%. Each page that was not in the kernel's memory went to a thread of its own. Now one thread takes up to 128, and tells the disk of all before it waits for one.
+To read on the request's own thread would spare the rest, but a disk that hung would then stop every database of that thread. It was not built.
+
+These are the server's µs for each transaction, in three windows of 10 s. The columns of a row ran at the same time, at a load of 120 to 170, and none read a pack.
+
+| | 75bab9c5 | now | at 107 MB, now | ratio of the means |
+| --- | --- | --- | --- | --- |
+| the model after 100,000 commits, every read on a thread | 523; 493; 564 | 470; 489; 540 | 332; 308; 351 | 1.5 |
+| the same again | 642; 551; 523 | 609; 499; 541 | 315; 317; 333 | 1.7 |
+| 9.1 GB after 220,000 commits, the file in the kernel's memory | | 451; 457; 447 | 457; 421; 359 | 1.1 |
+
+The gain of 4 to 5% is within the noise, and other changes to the server share it. The last row is the best case, since no read left its thread, and its small database had a noisy run. It read the file 2.1 times for each transaction.
+
+**At 11 GB, after 996,557 commits, the ratio is 2.2 to 2.4, and misses its 2.0.** These are single runs at 1,500 a second, without LTO, on 32 cores that ran only this measurement. The large ones ran side by side, after a warm-up of 100 s, with the packs in memory.
+The small ones ran earlier, beside the large file's generator, and cost more than those above.
+
+| | µs in three windows | the small database's | ratio of the means | reads of packs for each transaction | p99 of reads; writes, ms |
+| --- | --- | --- | --- | --- | --- |
+| 75bab9c5, the file in `tmpfs` | 1,583; 1,471; 1,463 | 615; 497; 783 | 2.4 | 1.24 | 13; 26 |
+| bef11111, the file in `tmpfs` | 1,481; 1,411; 1,303 | 521; 492; 727 | 2.4 | 1.10 | 12; 26 |
+| bef11111, the file on a disk | 1,319; 1,251; 1,183 | the same | 2.2 | 1.00 | 11; 23 |
+
+Unlike the runs above, these still read packs, and their cost fell from window to window. Whether a longer warm-up would reach 2.0 was not tried.
+
 ## Attempts to break it
 
 A script ran random steps against a local SQLite, on 25 to 30 MB with 2 MB of memory: small and staged updates, `VACUUM` with a new page size, `kill -9`, files put back from an earlier run, flipped bytes

@@ -36,5 +36,5 @@ None of the others was built, so the reasons are from reading.
 
 ## What stays with the owner
 
-Collection, which rewrites the oldest layers as a base, and checkpoints. Folds that are small enough to stay in the manifest do too.
-So does the first fold of a new database or fork, whose anchor has no content hash yet. Just after an import of 200 MB, a fold filled the owner's core for some seconds at 5,900 a second.
+Checkpoints, and folds that are small enough to stay in the manifest. So does a collection that keeps pinned versions, meets damage, or is short of room.
+The first fold of a database and all collections did too at first, which [cost the owner too much](relays-speed.md).

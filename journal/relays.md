@@ -101,3 +101,29 @@ holder whose relay fails had passed, since its rival waited only 300 ms, and a `
 | A purge with a relay paused, and with one back on an old disk | It names the silent server, and its cache is clean once it runs. |
 | A purge with both relays paused in a fold's put | It refuses, as it must. But it goes on refusing for 15 minutes after they wake. |
 | Revocation under the lock and under an open snapshot, tokens of 6 s that rotate, a token's size limit, `locks --end`, a fork for another tenant, drop and undrop | as without relays |
+
+## A chain of relays, and a false alarm
+
+A second outside check ran the simulation through relays on thousands of new seeds. It found two faults that its usual 200 seeds miss.
+
+| fault | cause | cure |
+| --- | --- | --- |
+| **A writer began on a stale snapshot.** One seed showed it. | A server that has lost its lease keeps its trunks until its next tick, up to a second later. By then it had become the next owner's relay, and passed on what its own former relay sent. That one, which had been paused, added its old head to the new owner's decision. | A session on a trunk is bound to the owner that its relay is attached to. A wider check before each message would have left a race. |
+| All writers waited 1.4 s in calm. | A relay read the log again under a manifest, and a later fold had trimmed it. It took that for damage, and dropped its trunk while a lock's end was on the way. That happened 202 times in 2,000 seeds, five of them for a deleted pack. The first guess, a dismissed relay, was wrong. | What is missing counts as damage only if the store still has that manifest. |
+
+Seed 52567 also left a request waiting, once and before these cures. It did not do so again in 14 runs, so its cause is not known.
+
+| what else was tried | outcome |
+| --- | --- |
+| `pagefold-audit run --also relays`, seeds 2 and 5, for 200 and 300 s | Every promise was kept. A first round of seed 2 failed for its feed, which the end of the calling shell had sent `SIGHUP`. |
+| The serial replay, which has no relays, with 20 new seeds for each way | No difference. The run of the three with random scheduling was cut off after 200 s, on a full machine. |
+| 36 writers of exact ids beside `RETURNING`, slow and 4.5 MB writers. Processes froze for 50 to 400 ms, and servers for 50 to 200 ms. | No gap, repeat or stale read, and each row that was out held. 2.6 to 3.5% of short attempts were busy. A writer that paused for 1 s, on new connections, won 24 of 53. |
+| A window of 6 s with purges, forks, a hold and open snapshots, while relays paused or came back on old disks and owners changed | All reads and `verify --all` were right. Relays began 58 folds, but wrote only 3 steps of collections. |
+
+A third check read both cures, and looked for other ways to mix two owners' states: a later epoch on the same server, a drop, a recovery, a promotion and a relay that takes over. It found none, by reading alone.
+A relay that passes a manifest over keeps its head and its log, and refuses a job whose layers it lacks. The simulation through relays passed 6384 new seeds from 910000 on. Seed 52567 passed 13 more times, with the same totals in each.
+
+## An old client at a detached relay
+
+A program of 0.1.0 keeps its link to an owner that has become a relay. If that relay had not yet attached, its refusal was translated for the old protocol as `Unavailable`, which is an I/O error.
+One run of the suite showed it, after a move. The refusal now becomes `NotOwner`, so the program looks for the owner and goes on.

@@ -49,3 +49,16 @@ In one run each, a lone writer went from 115 to 147 commits a second, and 200 wr
 
 A Raft library brings elections and replication. Transport, snapshots and the rules for old, empty and damaged disks would be ours, and one guard in etcd now orders the log
 with the epoch, the manifest and the trim. It was not built, because [the log has not been shown to be the limit](server-cost.md#is-the-log-the-limit).
+
+## How far from the floors it is now
+
+These are of builds with a profile, from [notices-and-new-processes.md](notices-and-new-processes.md). `hot` ran on a disturbed host.
+
+| for each transaction | now | floor | times the floor |
+| --- | ---: | ---: | ---: |
+| `hot`: a transaction's time beside etcd's leader, ms | 15.3 | [6.9](commit-pipeline.md#the-roofline) | 2.2 |
+| `hot`: client, µs | 870 to 950 | 140 | 6 to 7 |
+| `fleet`: client, µs | 600 | 125 | 5 |
+| `fleet`: page servers, µs | 365 | 45 | 8 |
+| `fleet`: etcd, µs | 157 | 7 | 22 |
+| `fleet`: round trips of new processes | 2.4 | 1.5 | 1.6 |

@@ -1,6 +1,6 @@
 # Validating by rows
 
-[docs/rows.md](../docs/rows.md) says how it works. This is why, and what else was tried. Ids have
+[design/rows.md](../design/rows.md) says how it works. This is why, and what else was tried. Ids have
 [their own entry](ids.md), and so have [how much real SQL qualifies](generality.md) and [how it is tested](replay-of-rows.md).
 
 ## The problem

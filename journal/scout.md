@@ -54,6 +54,63 @@ What is left of the time is the server's. A join at 11 GB costs it 2.4 s of CPU 
 Eight shapes that were written afterwards ran through Python and better-sqlite3 at 1.1 GB: 5,000 bound ids, `json_each` into an outer join, `GROUP BY` with `LIMIT`, `NOT EXISTS`, a sorted join of three tables, a list of `VALUES`,
 a window function over a `GLOB`, and a filter by `date`. Seven took 18 to 49 round trips for 4,000 to 18,000 pages, of which under 1% went unused. The list is below.
 
+## At 9 GB, three times
+
+The long times above were mostly the machine's load. These runs alternated with 75bab9c5, in the same setting, on a database of 9.1 GB that had just been imported. The machine was still shared, with a load of 50 to 75.
+
+| | round trips | s at 75bab9c5 | s now | once, after 220,000 commits |
+| --- | --- | --- | --- | --- |
+| index range, 5,000 look-ups | 27 | 0.67; 0.76; 0.90 | 0.71; 0.88; 1.00 | |
+| join of payments, bookings and customers | 36 | 0.90; 0.87; 1.12 | 0.99; 0.99; 1.09 | 1.33 |
+| join of customers, bookings and payments | 35 | 0.91; 0.95; 1.21 | 0.89; 0.99; 1.06 | 1.28 |
+| `IN` list of 5,000 ids | 22 | 0.34; 0.30; 0.48 | 0.36; 0.34; 0.35 | 0.54 |
+| scan of 1,048 MB, a quarter of a table | 527 | 3.78; 4.74; 4.81 | 3.79; 3.89; 3.64 | |
+
+Five changes lie between the two columns, and were not measured apart. A scan's guess no longer looks at each leaf behind it. A bulk read keeps no block of one page in the block cache. Deltas are applied in place.
+A folder's reads allocate on the caller's thread. And a layer gets 64 requests at once, where it had 32, which I expected to shorten the joins. **They gained nothing.**
+
+A scan takes about 14% less CPU at each end, by the last pair of runs, and makes 270 to 290 MB a second. The client's threads then use 3.5 s of CPU in those 3.7 s, so it is the next limit, and the aim of 500 needs work there.
+On an aged model of 1.1 GB, at a load of about 100, a scan made 107 to 246 MB a second, against 78 to 142.
+
+### At 11 GB
+
+The generator was asked for 12,000 MB, which makes about 11 GB. This is bef11111 without LTO, on 32 cores that ran only this measurement, with the stores in memory. The fresh columns are single runs, made while a copy was being aged on other cores. The aged one has two, beside three runs of `peak`.
+
+| | round trips, fresh | s at 75bab9c5 | s at bef11111 | after 996,557 commits |
+| --- | --- | --- | --- | --- |
+| index range | 28 | 0.94 | 0.91 | |
+| join of payments, bookings and customers | 44 | 1.65 | 1.61 | 1.98; 1.81 |
+| join of customers, bookings and payments | 37 | 1.19 | 1.16 | 1.64; 1.52 |
+| `IN` list | 23 | 0.61 | 0.63 | 0.60; 0.64 |
+| scan that receives 5,036 MB, and 5,179 when aged | 2,477 | 21.6 | 17.0 | 20.0; 21.3 |
+
+The joins meet their 2.5 s. The scan meets its 200 MB a second, with 297 when fresh, against 233, and with 259 and 244 when aged.
+
+## Thirty more shapes
+
+These were written afterwards, and ran through the shell at 1.1 GB. Nineteen took 13 to 53 round trips at once, among them upserts, `UPDATE … FROM`, row values, skip scans, merged unions and recursion. The other eleven:
+
+| keys, or a filter, from | round trips | now |
+| --- | --- | --- |
+| `json_extract`; `max`; `printf`; `strftime` | 2,827; 2,973; 3,904; 2,738 | 13; 13; 21; 28 |
+| `json_each` with a path | 2,794 | 13 |
+| a temporary table: in two joins; in `IN` | 2,973 and 8,000; 110 | the same |
+| a table that the transaction has made; `random()` | 2,976; 776 | not run again |
+
+A program does not say how many arguments such a function is given. The call's own context does, and is read for the scout alone, since no proof covers that field.
+Four further shapes took 27 to 58 round trips, alike through Python on SQLite 3.40 and better-sqlite3 on 3.53.
+
+The pages of a temporary table never come to our file, and to ask SQLite for them would run a statement in the application's connection. So the two guesses from pages that were to be deleted stay.
+The one for gaps is what holds that `IN` to 110 round trips. The one for a parent's other children is a bet that costs at most as much again: for 3,000 keys it fetched 128 MB and saved next to nothing, and it pays only with more.
+
+## An update of a few hundred rows
+
+An update of 380 rows by their ids took 1.1 s, and one of 1,000 took 0.2. The first is validated by rows, and had two faults that no count of round trips showed.
+
+- Three quarters of the client's time was in `memcmp`. Planning compares each read's tree with each write's, and the order of a table with rowids is an empty slice that points nowhere. With AVX-512, to compare no bytes there takes 180 ns, against 2.
+  Without it the client's time fell from 0.72 s to 0.24, though the second figure is of a build with little optimization. Planning is still quadratic in the rows.
+- The server read the pages of the first 64 keys one after another. It now looks for what the next 23 keys lack, and reads that with each page. An update of 20 rows fell from 54 and 63 ms to 15 and 23, on a busy machine.
+
 ## Wrong guesses
 
 - I took a statement with `sqlite3_data_count` above 0 for one that is not being stepped. That holds in 3.40, where all of the first measurements were made. Newer versions keep the count while they look for the next row,
@@ -69,5 +126,5 @@ Rows, errors and the calls of an application's function were those of a local SQ
 
 ## What is left
 
-Keys from the application's functions, from variadic built-ins, from other virtual tables, from `temp` and from the transaction's own rows are unknown. A process that can't read SQLite's memory
+Keys from the application's functions, from other virtual tables, from `temp` and from the transaction's own rows are unknown. A process that can't read SQLite's memory
 has lost the old guess at lookups. Of two cursors that are stepped in turn, only the newer gets a scout. The owner could go down the trees for a scout's keys, which would halve the round trips and save no read.

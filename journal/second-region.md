@@ -1,7 +1,7 @@
 # A second region
 
 **The problem.** After the loss of a region, every pack had to be copied from a backup before anything could be written, and all since that backup was gone.
-The aim was a second cluster that is under 5 s behind at a round trip of 70 ms, and whose 4,000 databases are writable within a minute. [second-region.md](../docs/second-region.md) is the manual.
+The aim was a second cluster that is under 5 s behind at a round trip of 70 ms, and whose 4,000 databases are writable within a minute. [recovery.md](../docs/recovery.md#a-second-region) is the manual.
 
 ## How commits get there
 

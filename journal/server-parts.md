@@ -69,3 +69,21 @@ It read these against 23cab19, and found no change that a client could see:
   and that before it is acknowledged. The lease is still checked after the snapshot is chosen. A note of a cache's progress that comes too late is only older than the truth.
 - **A follower's state.** Its only reader so far is its own step, which also replaces it. The part of the page cache is kept only if the two heads are the same commit.
 - **Appointments.** A starved standby is now replaced from the one sample that found a better server, where it took two.
+
+## Node again
+
+`Node` had grown back to 170 methods, and the crate's modules were one list of 70. They are now in folders by subject, 23 at the top, and `provenance` has those on copied and lost stores.
+
+Nine parts took 90 of the methods. Each is a few references to what it uses, made by `of(&node)`, so its type says what it can reach. `Caches`, `CellSpace`, `KeptTies`, `Contacts` and `Suspensions` can't reach the node at all.
+`Copies`, `Source`, `RegionRequests` and `Recoveries` still can, since they look names up and open databases. Those are the next to take out: naming and routing call each other, and recovery calls both.
+
+## The benchmarks
+
+They are the program `pagefold-bench`, which `pagefold bench` runs, so the command no longer has a PostgreSQL driver or a plotter. The crate `terminal` has what the two share.
+`demo` used the benchmark's driver and worker processes, and must work from the command alone. It now has sixty lines of plain SQL on threads.
+
+## History again
+
+`History` had 215 methods, and has 89. The rest are reached by subject, as in `history.times().version_at(…)`, through nine types such as `Times`, `Collector` and `Purger`.
+**These hide less than the node's parts do.** Each wraps the whole history, since nearly all of them publish a manifest, and that needs the checkpoints, the times and the origins in turn.
+So a call now shows when it leaves its subject, but nothing stops it. To go further, `publish` would have to become a part that the others are given.

@@ -120,3 +120,110 @@ So what stands in the way is the owner's one core, which [relays](relays.md) are
 
 **A slow disk is found sooner.** The mean of a second's flushes hid the fault until the quick ones were out of it, and a second window followed. A busy leader is now timed with a read ten times a second,
 and a slow one starts a window of 0.25 s. The table's row has both changes. It was not measured alone.
+
+## Beside the release
+
+The run above had no control, so 75bab9c5 with `PAGEFOLD_RELAYS=auto` and aebd363 now met the same faults at the same moment, at 2,300 a second. Both had link-time optimization. Four clusters ran side by side on
+32 otherwise idle virtual cores, eight each. Flat out, aebd363 carried 3,755 a second there and 75bab9c5 5,683, so the machine was slower than the one of the first study. Each figure is one run.
+
+| seconds | aebd363: longest wait | 75bab9c5: longest wait | its longest request, once begun |
+| --- | --- | --- | --- |
+| no fault, 10 s | 12.8, a backlog from its start | 0.29 | 0.18 |
+| owner killed | 0.81 | 0.41 | 0.39 |
+| owner paused | **21.2** | **1.40** | 1.16 |
+| one hog | **4.4** | 0.11 | 0.08 |
+| four hogs | **24.6** | 0.38 | 0.32 |
+| owner hears no client | **3.4** | **2.67** | 1.05 |
+| no client hears the owner | **7.1** | **2.94** | 2.21 |
+| its machine hears nothing | **9.2** | **1.49** | 1.34 |
+| etcd's leader killed | 0.98 | 0.52 | 0.49 |
+| etcd's leader paused | **9.0** | 0.58 | 0.48 |
+| its flushes take 100 ms | **7.4** | **1.48** | 1.13 |
+| its flushes take 1 s | **1.02** | 0.45 | 0.42 |
+| OSD paused | 0.37 | 0.24 | 0.14 |
+| gateway paused | 0.38 | 0.26 | 0.17 |
+| 1% of packets lost | **6.3** | 0.62 | 0.48 |
+| three times the load | **10.5** | 0.49 | 0.18 |
+| 5,000 new clients | **14.7** | **4.29** | 2.46 |
+| rolling restart | **26.7** | **5.31** | 1.05 |
+| machine lost, and back empty | **19.7** | **5.20** | 0.88 |
+
+So 10 of 18 were within their bounds, against 4, and none was worse. The fear that the new code was the slower was wrong: it was the machine. Every cluster that ended in time had all answers right, which was all but one of aebd363's.
+
+What followed from the misses, none of it measured alone:
+
+| what was seen | change |
+| --- | --- |
+| Failovers seemed to land beside etcd's leader, and did in each one whose logs were read. The standby was whichever relay had come first. | Among relays, the standby is not the one on a small machine with a leader, and changes if the lead moves there. |
+| Eight seconds into a mute owner's fault everything stalled again. The likely cause is a move back to that server, which looked idle. | A server that has released a database reports no room until an answer of its is heard, for 5 s at least and ten minutes at most. |
+| On a busy host a mute owner kept its database for all of the fault. Its own firewall dropped its answers, and the kernel does not count such a packet as sent. So the samples found nothing unacknowledged. | Bytes that wait though the client has room count as unheard. `owner_behind_own_firewall_keeps_database` waited for 299 of 300 quiet clients before. |
+| In that fault etcd's leader took 60% of a core. Each of 200 clients wrote its own request for the release, and deleted the others'. | A server makes one request for all of its clients. |
+| Throughput fell by half while `pagefold status` was run in a loop. Each run starts several of Ceph's Python programs on every machine. That also makes an owner look crowded out, and so ask for a longer grace period. | On one or two cores they run at a niceness of 7, as does the manager. Not on larger machines, where a busy host would starve them for no gain. |
+| A slow disk was compared after 0.25 s, which has too few of its flushes, and then only after 1 s. | It is compared every 0.125 s, over connections that are kept. |
+
+A shorter grace period would take 0.3 s off a paused owner's time. It was left, since it is what keeps a starved owner from being replaced in circles.
+
+## A leader that commits nothing
+
+If a leader's links lose only large packets, its heartbeats arrive and its entries don't. A commit failed after 71 s.
+
+Its supervisor now looks twice a second. If the leader has had writes waiting for three looks, has committed none, and yet answers a linearizable read promptly, it is started again. The same commit then took 2.4 s.
+
+- **The read is what tells this from a slow disk,** where an election would do harm. It passes through the same loops as an entry, at the leader and at a follower.
+- **A hand-over can't work,** since it first needs the successor to catch up. To pause the process would work, but a restart already has its rules.
+- **Only while both others are well,** or the member could not come back.
+- **Once a minute at most.** A write of megabytes over a very slow link looks the same, and must get through in the end.
+
+## After those changes
+
+One run at db974ae9, without link-time optimization, on a host with a load of 50 to 150. It offered the same 2,300 a second, and all answers were right. It shows the order of events, and is no measure against the bounds.
+
+| fault | longest wait, s | what the logs show |
+| --- | --- | --- |
+| owner paused | 1.10 | The takeover came after 0.6 s. |
+| no client hears the owner | 1.79 | It was released after 1.0 s. On that host it had taken 9.4 s before. |
+| owner hears no client | 2.22 | It was released after 0.9 s. |
+| the leader's flushes take 100 ms | 1.69 | It stepped down after 0.7 s. |
+| 5,000 new clients | 1.81 | They were served in 13.8 s. Before, at only 1,500 a second, that took 14.0 s and the others waited 5.5 s. |
+| rolling restart | 3.31 | It took 217 s, against 105 s on the idle machine. The lower priority of Ceph's commands may be part of that. |
+
+No failover landed beside etcd's leader, and no database went back to the server that had failed it.
+
+**What is left is the time to decide.** The grace period is four times the worst lag of any thread that serves requests, and a busy owner's own folds raise that. But renewals have a thread of their own.
+The commit "Try a grace period that follows only the renewing thread's lag" has that behind a switch. It was not merged, since nothing has yet shown that it causes no needless failovers.
+
+A second reading of these changes found no loss or wrong answer. A commit that waits for its tenant's bytes can't land after it has been resolved as unsaved, since that bars its id.
+The five scripts pass. Slow links beside the watch for a stuck leader, and Ceph at a lower priority, were not tried.
+
+## The same faults, on an idle machine
+
+This is ae61f32f and the switch above, which was on only for the last column. It had link-time optimization, and ran at 2,300 a second, with four clusters side by side on 32 otherwise idle virtual cores. Each figure is one run, and 75bab9c5 did not run beside it.
+No request got an error, and every answer was right in the replay.
+
+| longest wait, s | [75bab9c5](#beside-the-release) | ae61f32f | its longest request, once begun | with the shorter grace period |
+| --- | --- | --- | --- | --- |
+| owner killed | 0.41 | 0.54, **but its p99 was high for 4.1 s, where 3 are allowed** | 0.47 | |
+| owner paused | **1.40** | **1.26** | 0.92 | **1.14** |
+| one hog | 0.11 | 0.30 | 0.24 | 0.14 |
+| four hogs | 0.38 | 0.47 | 0.24 | |
+| owner hears no client | **2.67** | **1.14** | 0.87 | **1.59** |
+| no client hears the owner | **2.94** | **1.69** | 0.89 | **1.99** |
+| its machine hears nothing | **1.49** | **2.06** | 1.18 | **2.84** |
+| etcd's leader killed | 0.52 | 0.42 | 0.42 | |
+| etcd's leader paused | 0.58 | 0.52 | 0.44 | 0.45 |
+| its flushes take 100 ms | **1.48** | **1.70** | 1.49 | |
+| its flushes take 1 s | 0.45 | 0.57 | 0.57 | |
+| OSD paused | 0.24 | 0.35 | 0.24 | |
+| gateway paused | 0.26 | 0.14 | 0.13 | |
+| 1% of packets lost | 0.62 | 0.65 | 0.56 | |
+| three times the load | 0.49 | 1.58 | 0.26 | 2.35 |
+| 5,000 new clients | **4.29** | **6.67** | 3.90 | **4.84** |
+| rolling restart | **5.31** | **4.25** | 0.97 | |
+| machine lost, and back empty | **5.20** | **2.31** | 1.18 | |
+
+**So 9 of 18 were within their bounds, where the aim is 15, and two took over 3.5 s, where it is none.** Of the eight earlier misses five are shorter and three longer, and none is cured. The rolling restart took 136 s.
+
+**The shorter grace period gained nothing,** and stays out. Its takeovers came after 0.5 to 0.7 s, as without it. It caused no needless failover.
+
+**Ten minutes without a fault miss their 0.25 s.** The longest waits of each minute were 0.33, 0.19, 0.11, 0.14, 0.16, 0.18, 0.23, 0.17, 0.30 and 0.27 s. No flush of the rig's own took over 0.06 s.
+A client's memory grew steadily from 3.2 to 6.9 MB in that time.

@@ -1,7 +1,7 @@
 # The standard workloads, and a round trip that holds under load
 
 Pagefold had been tuned on Quayline, and a study found it far behind PostgreSQL on workloads that others defined. That study's drivers
-are not in this repository, so nobody could repeat it. [docs/workload.md](../docs/workload.md#standard-workloads) says how to now.
+are not in this repository, so nobody could repeat it. [benchmarks/workloads/README.md](../benchmarks/workloads/README.md#standard-workloads) says how to now.
 
 ## They are ordinary scenarios
 

@@ -45,7 +45,7 @@ The run in the new clone used 170 minutes of processor time, so it got ten of th
 | `failed_requests`, under `cargo test` with 32 threads | 31 tests in four ways each claimed two runs of ports, and there are 200 | a server and its proxy share one |
 | `a_group_waits_if_a_damaged_disk_proves_writes…` | a member that was killed as it wrote its store [proved no commits](bugs/torn-store-proves-nothing.md) | in the supervisor |
 | the trials of `failed_requests`, on a busy disk | the lone server's writes [piled up for good](bugs/slow-disk-wedges-lone-server.md) | in the embedded store |
-| `careless_clients_of_rich_schemas…` | an attempt that rolled back read in `sqlite_sequence` that its trigger had been given a higher id, [as promise 2 allows](../docs/rows.md#exact-ids). The replay knew that only of a direct insert | in the replay, only for an attempt that does not commit and whose own trigger has taken an id |
+| `careless_clients_of_rich_schemas…` | an attempt that rolled back read in `sqlite_sequence` that its trigger had been given a higher id, [as promise 2 allows](../design/rows.md#exact-ids). The replay knew that only of a direct insert | in the replay, only for an attempt that does not commit and whose own trigger has taken an id |
 | `servers/restart_in_outage_stops_creation` | it killed [the only witness](bugs/last-witness-restarts-in-outage.md) | in the test, and an open bug |
 
 The second failed once in 24 runs when twelve shared one core, which is a cheap way to starve a test without a busy machine: `taskset -c 0`. With a pause of 1.5 s between the

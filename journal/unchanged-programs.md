@@ -71,7 +71,7 @@ Running a request again is safe if it has had no effect. We can see its effects 
 
 ## A plain `BEGIN` that reads first
 
-[The suite of real programs](../docs/compatibility.md#other-peoples-programs) showed that the lock had made two of them *worse*. Django as it comes, and TypeORM,
+[The suite of real programs](../design/testing.md#other-peoples-programs) showed that the lock had made two of them *worse*. Django as it comes, and TypeORM,
 send a plain `BEGIN`, read, and then write. With `writers=one` such a transaction waited for the lock after its reads, and by then those
 ahead of it had changed them. We had expected it to fail far less often than on a local file. It failed as often.
 

@@ -2,6 +2,7 @@
 
 **On machines of two cores the fleet did not carry the main job at all, and the cause was etcd.** Five of eleven groups fell behind, and the servers' own retries kept them there.
 A single cell does not collapse, but a write spends nine tenths of its time waiting for the log. Relays don't touch either, since they only relieve a busy owner.
+[rehearsals.md](rehearsals.md) has the later runs, after etcd's load was cut.
 
 ## The questions
 

@@ -14,6 +14,7 @@ import spending
 CARRIED, MOST_ABORTS, READ_P99_MS, WRITE_P99_MS = 0.99, 0.01, 25, 100
 HEALTHY_AT_FIRST, HEALTHY_AGAIN = 300, 120
 MOST_LINES = 25
+BEHIND_MS = 100
 # The machines with the most of these are shown.
 SIGNS = ("cpu", "lag_seconds", "refused", "log_write_ms", "resent", "memory", "disk")
 
@@ -54,7 +55,9 @@ def show(folder: Path, pagefold: Path, listed: Path) -> bool:
             start = json.loads(records[name][0].read_bytes())["runs"][0]["start"]["secs_since_epoch"]
             print(f"\n{name}: {len(records[name])} machines offered {run['offered']:.0f} a second for {run['seconds']:.0f} s")
             show_run(run, start, machines, verdicts)
-            spending.show_run(range(start, start + int(run["seconds"]) + 1), machines, storage)
+            times = range(start, start + int(run["seconds"]) + 1)
+            show_applications(pagefold, records[name], times, machines)
+            spending.show_run(times, machines, storage)
             show_causes(run, start, machines, storage)
         print()
         runs = merge(pagefold, [path for paths in records.values() for path in paths]) if records else []
@@ -108,6 +111,20 @@ def show_run(run: Any, start: int, machines: list[pack.Machine], verdicts: Verdi
         run["past_reads"] > 0 and not run["past_failures"],
         f"{run['past_reads']} reads of the past were right, and {run['past_failures']} failed",
     )
+
+
+def show_applications(pagefold: Path, records: list[Path], times: range, machines: list[pack.Machine]) -> None:
+    """Each offers its share however slow it is, so one that falls behind can make the whole p99."""
+    runs = {it: merge(pagefold, [it])[0] for it in records}
+    behind = [it for it in records if runs[it]["read_p50_ms"] > BEHIND_MS]
+    print(f"  {len(behind)} application machines fell behind, so that most of their reads took over {BEHIND_MS} ms")
+    for record in behind[: spending.MOST_NAMED]:
+        machine = machines[int(record.name.partition("-")[0])]
+        print(f"    {machine.name}: {spending.cores_of(machine.during(times))}")
+    if 0 < len(behind) < len(records):
+        [run] = merge(pagefold, [it for it in records if it not in behind])
+        told = (f"{kind}s {run[f'{kind}_p50_ms']:.1f} and {run[f'{kind}_p99_ms']:.1f}" for kind in ("read", "write"))
+        print(f"    p50 and p99 in ms at the others: {'; '.join(told)}")
 
 
 def show_causes(run: Any, start: int, machines: list[pack.Machine], storage: list[pack.Machine]) -> None:

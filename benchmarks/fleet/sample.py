@@ -14,7 +14,7 @@ EVERY = 2
 METRICS_PORT = 9433
 # A merge of layers frees a little too. Only collection frees this part of a database's packs at once.
 COLLECTED = 0.1
-PROGRAMS = {"pagefold", "exe", "etcd", "ceph-osd", "ceph-mon", "ceph-mgr", "radosgw"}
+PROGRAMS = {"pagefold", "pagefold-bench", "exe", "etcd", "ceph-osd", "ceph-mon", "ceph-mgr", "radosgw"}
 GAUGES = ("databases", "standbys", "requests_per_second", "lag_seconds", "read_backlog", "commit_backlog")
 COUNTERS = {"overloaded_total": "refused", "log_write_seconds_count": "log_writes", "log_write_seconds_sum": "log_seconds"}
 
@@ -57,7 +57,7 @@ def totals() -> Figures:
         with suppress(OSError), open(f"/proc/{pid}/stat", "rb", buffering=0) as stat:
             program, _, rest = stat.read().decode(errors="replace").partition("(")[2].rpartition(")")
             if program in PROGRAMS:
-                key = "pagefold" if program == "exe" else program
+                key = "pagefold" if program in ("exe", "pagefold-bench") else program
                 figures[key] = figures.get(key, 0) + sum(map(int, rest.split()[11:13]))
     return figures
 

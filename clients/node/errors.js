@@ -1,12 +1,11 @@
 // What an error says about whether anything was saved.
 
-const Database = require("better-sqlite3");
-
 const SAVED = "PAGEFOLD_ALREADY_SAVED";
 const PARTLY_SAVED = "PAGEFOLD_PARTLY_SAVED";
+const SQLITE_BUSY = 5;
 
 /** @param {string} message */
-const busy = (message) => new Database.SqliteError(message, "SQLITE_BUSY");
+const busy = (message) => new (require("better-sqlite3").SqliteError)(message, "SQLITE_BUSY");
 
 /**
  * SQLite's code, or nothing. It looks through the errors that an ORM has wrapped round the driver's.
@@ -15,6 +14,8 @@ const busy = (message) => new Database.SqliteError(message, "SQLITE_BUSY");
  */
 function codeOf(error) {
   if (!error || error.code === SAVED || error.code === PARTLY_SAVED) return "";
+  // node:sqlite gives only the number.
+  if (error.code === "ERR_SQLITE_ERROR") return (error.errcode & 0xff) === SQLITE_BUSY ? "SQLITE_BUSY" : "SQLITE_ERROR";
   return String(error.code).startsWith("SQLITE_") ? error.code : codeOf(error.cause ?? error.driverError ?? error.original);
 }
 

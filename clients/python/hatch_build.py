@@ -1,6 +1,10 @@
-"""Puts the extension and the command in the wheel. PAGEFOLD_BUILT names a folder that has them already."""
+"""Puts the extension and the command in the wheel. PAGEFOLD_BUILT names a folder that has them already.
+
+With PAGEFOLD_BUILT=none, and where they can't run, the wheel has neither and installs on any platform.
+"""
 
 import os
+import platform
 import subprocess
 import sysconfig
 import tempfile
@@ -13,13 +17,15 @@ from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 class Native(BuildHookInterface[Any]):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
         built = os.environ.get("PAGEFOLD_BUILT")
+        self.stripped = tempfile.TemporaryDirectory()
+        if built == "none" or platform.libc_ver()[0] != "glibc":
+            return
         if not built:
             repository = Path(self.root).parents[1]
             subprocess.run(
                 ["cargo", "build", "--release", "--target-dir", "target"], cwd=repository, check=True
             )
             built = str(repository / "target/release")
-        self.stripped = tempfile.TemporaryDirectory()
         for kind, name, place in [
             ("force_include", "libpagefold.so", "pagefold/libpagefold.so"),
             ("shared_scripts", "pagefold", "pagefold"),

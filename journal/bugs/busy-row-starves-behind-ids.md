@@ -17,6 +17,6 @@ behind it, its tables' windows of ids are halved, down to 8. These are from one 
 | the head start | 11,226 | 6.8 s | 1.6 s |
 | and the windows | 11,152 | 6.6 s | 1.1 s |
 
-**Test.** `one_that_has_waited_long_for_a_row_goes_ahead_of_newcomers_in_its_next_line` and `a_line_for_ids_is_shortened_once_it_holds_up_a_long_line_for_a_row`.
+**Test.** `one_that_has_waited_long_for_a_row_goes_ahead_of_newcomers_in_its_next_line`. The halving has since [been removed](../ids-in-overload.md), with its test.
 
 **Cost.** The waiting is spread over all: the median insert with triggers went from 0.25 to 0.9 s. Nothing changes while no transaction waits for 0.5 s. The benchmarks were not run again.

@@ -18,4 +18,4 @@ answers a request for loose ids in a table without `AUTOINCREMENT` with exact on
 ([benchmarks](../benchmark-runs.md#what-the-fixes-since-0f4ad6b-cost)).
 With 200 writers on a busy machine, `hot` went wholly as rows, and aborted 0.4% with random keys, 1.3% with serial ones and 0.4% with `AUTOINCREMENT`.
 An operator of 0f4ad6b must look for databases that got `declared` unasked, and must set `ids loose` again where it should cover every table. Until then those
-tables take inserts from one transaction at a time. [upgrades.md](../../docs/upgrades.md) says how. The manifest's settings have one more word, which earlier releases pass over.
+tables take inserts from one transaction at a time. [The changelog](../../CHANGELOG.md#from-version-2-or-3) says how. The manifest's settings have one more word, which earlier releases pass over.

@@ -11,4 +11,4 @@ is reported as unchanged or as unknown.
 
 **Test.** `a_trigger_that_never_ends_fails_the_migration_of_its_database_alone`.
 
-**Cost.** A process and its connections for each database, not measured. A migration that needs more than [the limits](../../docs/import-and-sql.md#sql) needs `--no-limits`.
+**Cost.** A process and its connections for each database, not measured. A migration that needs more than [the limits](../../docs/tenants.md#sql) needs `--no-limits`.

@@ -16,3 +16,6 @@
 
 Two more cures were weighed on paper. That all of a group's members are listed and up is true of such a stranger too. And a group's id, remembered in `--data`, is only a hash of its first
 peers' URLs and its token. A stranger that is founded at the retired addresses with etcd's default token has the same.
+
+**Since then, a restart needs no majority of URLs.** The server notes the group's id in `--data` together with the random name of its mark in the pack store, which no stranger has. A minority that shows both is
+trusted, unless an address of the old list is no longer listed: the operator may then mean another cluster. The first start on a new folder still needs most of the URLs.

@@ -47,6 +47,11 @@ def drop_packets(*rules):
     _change_firewall("table inet faults\ndelete table inet faults\n" + instead)
 
 
+def drop_leaving_packets(rule: str) -> None:
+    """Drops what the rule matches before it is sent, until `heal`."""
+    _change_firewall(firewall(out=[rule + " drop"]))
+
+
 def cut_off(*addresses, how="drop"):
     """Stops all traffic to these ports of loopback, until `heal`."""
     ports = ", ".join(str(port_of(address)) for address in addresses)

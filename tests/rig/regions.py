@@ -58,7 +58,8 @@ def sync(source, follower, *more):
     survivors = _survivors_of(following)
     kill_tree(following)
     # Until then the source has not heard that it has ended, and a fault that came now would stop the source.
-    wait_for(lambda: all(set(thread_states(pid)) <= set("ZX") for pid in survivors), 20)
+    has_ended = wait_for(lambda: all(set(thread_states(pid)) <= set("ZX") for pid in survivors), 40)
+    has_ended or give_up("the process that says farewell for follow did not end")
 
 
 def _survivors_of(following):

@@ -30,6 +30,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         objects[self.key()] = self.body()
         self.reply(200)
 
+    def do_DELETE(self):
+        objects.pop(self.key(), None)
+        self.reply(204)
+
     def do_POST(self):
         keys = [it.split("</Key>")[0] for it in self.body().decode().split("<Key>")[1:]]
         for key in keys:

@@ -14,7 +14,8 @@ use pagefold_tests::{binary, repository, skip};
 const SLOW_FOLDERS: [&str; 2] = ["cluster", "load"];
 
 /// What in a script or its name asks for another build, the variable that then names its folder, and what makes it.
-const BUILDS: [(&[&str], &str, &[&str]); 5] = [
+const BUILDS: [(&[&str], &str, &[&str]); 6] = [
+    (&["PACKAGERS"], "PACKAGERS", &["install-packagers", "--with-helm"]),
     (&["PREVIOUS", "previous(", "old_extension/"], "PREVIOUS", &["build-previous-release"]),
     (&["SQLITE_WITH_DEBUG"], "SQLITE_WITH_DEBUG", &["build-sqlite", "3.44.0-debug"]),
     (&["SQLITE_3_44"], "SQLITE_3_44", &["build-sqlite", "3.44.0"]),
@@ -149,10 +150,14 @@ fn alone() -> Command {
 /// The folder that one of the scripts in scripts/ builds.
 fn build(builder: &[&str]) -> Result<String, &'static str> {
     const NO_HISTORY: i32 = 3;
+    const NO_MICROMAMBA: i32 = 4;
     let done =
         Command::new(repository().join("scripts").join(builder[0])).args(&builder[1..]).output().unwrap();
     if done.status.code() == Some(NO_HISTORY) {
         return Err("this checkout lacks the history from which the previous release is built");
+    }
+    if done.status.code() == Some(NO_MICROMAMBA) {
+        return Err("there is no micromamba to install Helm");
     }
     assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
     Ok(String::from_utf8(done.stdout).unwrap().trim_end().into())

@@ -1,4 +1,4 @@
-//! A run's figures. `docs/workload.md` defines them.
+//! A run's figures. `benchmarks/workloads/README.md` defines them.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -13,7 +13,7 @@ use crate::{Engine, Ids, Incident, Isolation, Keys, cost};
 
 /// The figures of one run.
 #[derive(Serialize)]
-#[expect(missing_docs, reason = "the names are those of the JSON output, which docs/workload.md defines")]
+#[expect(missing_docs, reason = "the names are those of the JSON output, which this crate's README defines")]
 pub struct Report {
     pub scenario: String,
     pub engine: &'static str,

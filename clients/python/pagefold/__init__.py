@@ -14,7 +14,7 @@ from datetime import datetime
 from typing import Any, ParamSpec, TypeVar, cast, overload
 from urllib.parse import quote, urlencode
 
-from . import _attempt, _autocommit, _cursors, _locking, _spooling
+from . import _attempt, _autocommit, _cursors, _local, _locking, _spooling
 from ._attempt import AlreadySavedError, is_busy, note_effects
 from ._load import EXTENSION, load
 from ._locking import lock_transactions, reading
@@ -49,6 +49,8 @@ def uri(name: object, **parameters: object) -> str:
     if isinstance(at := parameters.get("at"), datetime):
         parameters["at"] = at.astimezone().isoformat()
     given = {key: value for key, value in parameters.items() if value is not None}
+    if _local.FOLDER:
+        return _local.uri(_local.FOLDER, str(name), given)
     return f"file:{quote(str(name), safe='')}?{urlencode({'vfs': 'pagefold', **given}, quote_via=quote)}"
 
 

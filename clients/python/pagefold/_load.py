@@ -9,11 +9,23 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
+from . import _local
+
 #: The path of libpagefold.so, for other bindings such as apsw.
 EXTENSION = str(Path(__file__).with_name("libpagefold.so"))
 
 
+_MISSING = (
+    "this copy of pagefold has no extension, which needs Linux with glibc. To develop on local files, set PAGEFOLD_LOCAL to a "
+    "folder. To reach a cluster from here, use `pagefold gateway` with a libSQL client"
+)
+
+
 def load() -> None:
+    if _local.FOLDER:
+        return
+    if not os.path.exists(EXTENSION):
+        raise ImportError(_MISSING)
     with closing(sqlite3.connect(":memory:")) as db:
         if hasattr(db, "enable_load_extension"):
             db.enable_load_extension(True)
@@ -36,6 +48,8 @@ def _load_behind_pythons_back() -> None:
 @functools.cache
 def _in_each_copy(name: str) -> list[Callable[..., int]]:
     """Under `pagefold run` another copy of the extension comes first, and then serves our connections."""
+    if _local.FOLDER:
+        return []
     paths = {os.path.realpath(EXTENSION)}
     with suppress(OSError), open("/proc/self/maps", errors="surrogateescape") as maps:
         paths.update(line.split(maxsplit=5)[5][:-1] for line in maps if line.endswith("/libpagefold.so\n"))

@@ -5,7 +5,7 @@
 //! got back, [`fault`]s hit the cluster meanwhile, and [`check`] holds the record against each promise.
 //! [`sql`] does the same with rich schemas and careless clients. Each [`feature`] adds more that goes on meanwhile,
 //! and [`evidence`] counts how often that really happened.
-//! `docs/fault-check.md` lists what is promised, and which checker answers for it.
+//! `crates/audit/README.md` lists what is promised, and which checker answers for it.
 
 mod chart;
 pub mod check;

@@ -1,7 +1,7 @@
 //! What SQLite says of itself, other than through the file.
 //!
 //! These signals tell the tracker when it is worth trying rows. If one of them is wrong, that must cost no more than an
-//! attempt, apart from the few cases that docs/rows.md lists as trusted. To show it,
+//! attempt, apart from the few cases that design/rows.md lists as trusted. To show it,
 //! `PRAGMA pagefold_falsify_hints = SEED` has a connection drop, repeat and falsify one kind of them at random in each
 //! transaction, and the serial replay runs under that.
 

@@ -70,10 +70,11 @@ pub fn is_any(token: &[u8], words: &[&str]) -> bool {
     words.iter().any(|word| token.eq_ignore_ascii_case(word.as_bytes()))
 }
 
-/// Whether it is a `CREATE INDEX`.
-pub fn creates_index(sql: &[u8]) -> bool {
+/// Whether it is a `CREATE INDEX` or a `DROP INDEX`.
+pub fn creates_or_drops_index(sql: &[u8]) -> bool {
     let mut words = tokens(sql).filter(|word| !is_any(word, &["unique"]));
-    ["create", "index"].iter().all(|wanted| words.next().is_some_and(|word| is_any(word, &[wanted])))
+    let mut next_is = |wanted: &[&str]| words.next().is_some_and(|word| is_any(word, wanted));
+    next_is(&["create", "drop"]) && next_is(&["index"])
 }
 
 /// The savepoint's name in a `SAVEPOINT`, `RELEASE` or `ROLLBACK TO`, as it is written, with whatever follows it.

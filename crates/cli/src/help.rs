@@ -5,7 +5,7 @@ use std::fmt::Write;
 use clap::Command;
 
 const GROUPS: [(&str, &[&str]); 7] = [
-    ("Getting started", &["demo", "serve", "run", "link", "import", "export"]),
+    ("Getting started", &["demo", "serve", "gateway", "run", "link", "import", "export"]),
     ("Databases", &["list", "create", "info", "set", "fork", "drop", "undrop"]),
     ("Many databases at once", &["migrate", "sql", "query", "changes"]),
     ("History", &["log", "diff", "blame", "verify", "restore", "retention", "hold", "gc", "trust-dates"]),

@@ -2,20 +2,18 @@
 
 mod commands;
 mod computed;
-mod daemon;
 mod each;
 mod help;
 mod huge_pages;
 mod inherited;
 #[allow(unsafe_code)]
 mod library;
-mod log_queue;
 mod options;
 mod output;
 mod pattern;
+mod preload;
 mod present;
 mod read_only;
-mod rig;
 mod scrub;
 mod security;
 mod soundness;
@@ -26,6 +24,7 @@ mod thrift;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+use pagefold_terminal::daemon;
 
 /// One SQLite database, written by many machines at once.
 ///
@@ -43,19 +42,8 @@ struct Cli {
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    let last_lines = log_queue::LastLines;
     let cli = Cli::from_arg_matches(&help::grouped(Cli::command()).get_matches());
-    let outcome = cli.unwrap_or_else(|error| error.exit()).command.run();
-    drop(last_lines);
-    let status = match outcome {
-        Ok(()) => 0,
-        // As in `pagefold log shop | head`: the reader has what it wanted.
-        Err(error) if error.is::<output::Closed>() => 0,
-        Err(error) => {
-            output::complain(error);
-            1
-        }
-    };
+    let status = pagefold_terminal::status_of(|| cli.unwrap_or_else(|error| error.exit()).command.run());
     pagefold_store::exit_if_rados_runs(status);
     status.into()
 }

@@ -20,7 +20,7 @@ const LOOKS_OF_GRACE: u64 = 10;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
-pub struct Options {
+pub struct Guards {
     // TLS keeps data and tokens private on the network, a gain that was not measured. With tokens it cost
     // `hot` 1 to 12% of its commits a second. Off because it needs a certificate, and the default address is
     // loopback. Turn it on to listen anywhere else. See journal/security.md.
@@ -42,6 +42,16 @@ pub struct Options {
     /// Allow listening beyond this machine without both TLS and tokens
     #[arg(long, env = "PAGEFOLD_INSECURE", value_parser = clap::builder::FalseyValueParser::new())]
     pub insecure: bool,
+}
+
+/// A certificate, and a keyring.
+type Loaded = (Option<watch::Receiver<Identity>>, Option<watch::Receiver<Keyring>>);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct Options {
+    #[command(flatten)]
+    pub guards: Guards,
     // Keeps names in dashboards. Off because the metrics port asks for no token, so anyone who reaches it would
     // learn the tenants' names. Turn it on if only operators can. See journal/bugs/metrics-show-names.md.
     /// Label metrics with databases' names and not their ids, though tokens are asked for
@@ -58,35 +68,9 @@ pub struct Options {
     max_databases: Option<u64>,
 }
 
-impl Options {
-    /// What URLs of this server start with.
-    pub fn scheme(&self) -> &'static str {
-        if self.tls_cert.is_some() { pagefold_client::TLS_SCHEME } else { pagefold_client::SCHEME }
-    }
-
-    /// The same options, for a server that a supervisor starts.
-    pub fn arguments(&self) -> Vec<OsString> {
-        let files = [
-            ("--tls-cert", &self.tls_cert),
-            ("--tls-key", &self.tls_key),
-            ("--token-keys", &self.token_keys),
-        ];
-        let given =
-            files.into_iter().filter_map(|(option, file)| Some([option.into(), file.clone()?.into()]));
-        let limits = [
-            ("--max-database-size", self.max_database_size.map(|size| size.0)),
-            ("--max-history-size", self.max_history_size.map(|size| size.0)),
-            ("--max-databases", self.max_databases),
-        ];
-        let limits =
-            limits.into_iter().filter_map(|(option, limit)| Some(format!("{option}={}", limit?).into()));
-        let flags = [("--insecure", self.insecure), ("--names-in-metrics", self.names_in_metrics)];
-        let flags = flags.into_iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag.into());
-        given.flatten().chain(limits).chain(flags).collect()
-    }
-
+impl Guards {
     /// Reads the files, and keeps watching them.
-    pub fn load(&self, listen: SocketAddr) -> anyhow::Result<Security> {
+    pub fn load(&self, listen: SocketAddr) -> anyhow::Result<Loaded> {
         ensure!(
             listen.ip().is_loopback()
                 || self.insecure
@@ -102,12 +86,40 @@ impl Options {
                 [Keyring::set_outdated, Keyring::set_void],
             )
         });
-        Ok(Security {
-            identity: identity.transpose()?,
-            keyring: keyring.transpose()?,
-            limits: self.limits(),
-            names_in_metrics: self.names_in_metrics,
-        })
+        Ok((identity.transpose()?, keyring.transpose()?))
+    }
+}
+
+impl Options {
+    /// What URLs of this server start with.
+    pub fn scheme(&self) -> &'static str {
+        if self.guards.tls_cert.is_some() { pagefold_client::TLS_SCHEME } else { pagefold_client::SCHEME }
+    }
+
+    /// The same options, for a server that a supervisor starts.
+    pub fn arguments(&self) -> Vec<OsString> {
+        let files = [
+            ("--tls-cert", &self.guards.tls_cert),
+            ("--tls-key", &self.guards.tls_key),
+            ("--token-keys", &self.guards.token_keys),
+        ];
+        let given =
+            files.into_iter().filter_map(|(option, file)| Some([option.into(), file.clone()?.into()]));
+        let limits = [
+            ("--max-database-size", self.max_database_size.map(|size| size.0)),
+            ("--max-history-size", self.max_history_size.map(|size| size.0)),
+            ("--max-databases", self.max_databases),
+        ];
+        let limits =
+            limits.into_iter().filter_map(|(option, limit)| Some(format!("{option}={}", limit?).into()));
+        let flags = [("--insecure", self.guards.insecure), ("--names-in-metrics", self.names_in_metrics)];
+        let flags = flags.into_iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag.into());
+        given.flatten().chain(limits).chain(flags).collect()
+    }
+
+    pub fn load(&self, listen: SocketAddr) -> anyhow::Result<Security> {
+        let (identity, keyring) = self.guards.load(listen)?;
+        Ok(Security { identity, keyring, limits: self.limits(), names_in_metrics: self.names_in_metrics })
     }
 
     fn limits(&self) -> Limits {

@@ -9,7 +9,7 @@ use pagefold_format::CommitId;
 use pagefold_protocol::stopwatch::Machine;
 
 use crate::cache::Cache;
-use crate::net::{Credentials, Network};
+use crate::net::{Credentials, Departure, Network};
 use crate::statement_prefetch::KeyModels;
 use crate::statement_stats::StatementStats;
 use crate::unsettled::Unsettled;
@@ -19,6 +19,7 @@ use crate::{Error, Settings, process_id};
 
 /// How many different settings a process keeps clients for, beyond those that are in use.
 const MAX_SHARED: usize = 16;
+const MANY_DATABASES: usize = 16;
 
 /// Those clients, newest first. Not a mutex, which a fork could leave locked for ever.
 static CLIENTS: ArcSwapOption<Vec<Client>> = ArcSwapOption::const_empty();
@@ -119,6 +120,15 @@ impl Process {
     /// Whether this is the caller's own, and not inherited from a parent.
     pub fn is_current(&self) -> bool {
         self.pid == process_id()
+    }
+
+    pub fn has_many_databases(&self) -> bool {
+        self.cache.database_count() >= MANY_DATABASES
+    }
+
+    /// With many databases it has a report for most transactions, since it comes to each of them seldom.
+    pub fn departure_of_reports(&self) -> Departure {
+        if self.has_many_databases() { Departure::WithNext } else { Departure::Now }
     }
 
     /// An id that no other attempt has.

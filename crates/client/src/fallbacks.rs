@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use pagefold_protocol::fallbacks::StatementCounts;
 use pagefold_protocol::transaction::Request;
 
-use crate::net::Remote;
+use crate::net::{Departure, Remote};
 
 /// A connection reports at the end of a transaction, but no more often than this, and again as it closes.
 const REPORT_EVERY: Duration = Duration::from_secs(5);
@@ -31,16 +31,16 @@ impl Fallbacks {
         &self.last_reason
     }
 
-    pub fn report_if_due(&mut self, remote: &mut Remote) {
+    pub fn report_if_due(&mut self, remote: &mut Remote, departure: impl FnOnce() -> Departure) {
         if !self.unreported.is_empty() && self.reported_at.is_none_or(|then| then.elapsed() >= REPORT_EVERY) {
-            self.report(remote);
+            self.report(remote, departure());
         }
     }
 
     /// A report that can't be sent at once is dropped.
-    pub fn report(&mut self, remote: &mut Remote) {
+    pub fn report(&mut self, remote: &mut Remote, departure: Departure) {
         if !self.unreported.is_empty() {
-            remote.tell(&Request::Report(std::mem::take(&mut self.unreported)));
+            remote.tell_by(&Request::Report(std::mem::take(&mut self.unreported)), departure);
             self.reported_at = Some(Instant::now());
         }
     }

@@ -75,6 +75,8 @@ pub struct WritePredictor {
     statements: Mutex<HashMap<u64, WriteStats>>,
     /// Whether the process has ever meant to write.
     has_written: AtomicBool,
+    /// Whether it has done so without `BEGIN IMMEDIATE`. If it never has, a plain `BEGIN` is how it reads.
+    has_written_unannounced: AtomicBool,
 }
 
 #[derive(Default)]
@@ -109,7 +111,9 @@ impl WritePredictor {
         match lock(&self.statements).get(&statement)? {
             stats if stats.is_likely_overtaken() => Some(1.0),
             stats if stats.written_for > 0 => Some(stats.share.max(2.0 * SOMETIMES)),
-            stats if stats.is_young_reader() && is_lookup && self.has_written.load(Relaxed) => None,
+            stats if stats.is_young_reader() && is_lookup && self.has_written_unannounced.load(Relaxed) => {
+                None
+            }
             stats => Some(stats.share),
         }
     }
@@ -151,6 +155,10 @@ impl WritePredictor {
         self.has_written.store(true, Relaxed);
     }
 
+    pub fn note_unannounced_write(&self) {
+        self.has_written_unannounced.store(true, Relaxed);
+    }
+
     /// A transaction that only read has needed the file's true length.
     pub fn learn_of_inspection(&self, statement: u64) {
         lock(&self.statements).entry(statement).and_modify(|stats| stats.inspects = true);
@@ -159,6 +167,7 @@ impl WritePredictor {
     /// A transaction meant to write, but did not get the lock.
     pub fn learn_refused(&self, statement: u64, was_overtaken: bool) {
         self.note_write();
+        self.note_unannounced_write();
         self.learn(statement, true);
         if was_overtaken {
             self.learn_overtaken(statement);
@@ -240,5 +249,22 @@ impl RetryState {
     /// A write has committed, or the application has given up on it.
     pub fn end(&mut self) {
         *self = Self::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lookup_that_has_only_read_begins_as_a_reader_if_its_process_announces_every_write() {
+        let (predictor, lookup) =
+            (WritePredictor::default(), Purpose::Unsure { statement: 1, is_lookup: true });
+        let may_write = || RetryState::default().begin(lookup, &predictor).is_some();
+        predictor.note_write();
+        predictor.learn(1, false);
+        assert!(!may_write());
+        predictor.note_unannounced_write();
+        assert!(may_write());
     }
 }

@@ -15,10 +15,20 @@ const LARGE_CORES: u16 = 4;
 /// In a smaller cell every machine is needed for everything.
 const SMALLEST_DIVIDED_CELL: usize = 9;
 
+/// The machines that an etcd group on so many cores serves with room to spare. Thirty also give Ceph's monitors little to do, and
+/// eleven leave eight servers. journal/funnels.md has the figures.
+fn usual_cell_size(voters_cores: u16) -> usize {
+    match voters_cores {
+        ..=1 => 11,
+        2..LARGE_CORES => 16,
+        _ => 30,
+    }
+}
+
 /// How to divide machines into cells.
 pub struct Layout {
-    /// A cell gets at least this many machines, and fewer than twice as many.
-    pub cell_size: usize,
+    /// A cell gets at least this many machines, and fewer than twice as many. By default that goes by its voters' cores.
+    pub cell_size: Option<usize>,
 }
 
 /// One line of the list.
@@ -36,9 +46,6 @@ struct Machines {
 }
 
 impl Layout {
-    /// Thirty machines are what an etcd group on four cores can serve, and give Ceph's monitors little to do.
-    pub const CELL_SIZE: usize = 30;
-
     /// Adds new cells to a configuration, which may have no machines yet. Nothing that it has is changed.
     ///
     /// Each line of the list is `NAME ADDRESS RACK CORES [DISKS]`.
@@ -62,15 +69,16 @@ impl Layout {
     /// Where large machines are few, it makes fewer and larger cells. Then all voters are large, and one large machine in eight
     /// is left free of etcd for the busiest databases.
     fn count_cells(&self, listed: &[Listed]) -> usize {
-        let (size, large) =
-            (self.cell_size.max(VOTERS), listed.iter().filter(|it| it.cores >= LARGE_CORES).count());
-        let most = (listed.len() / size).max(1);
+        let size_for = |cores| self.cell_size.unwrap_or(usual_cell_size(cores)).max(VOTERS);
+        let count_for = |cores| (listed.len() / size_for(cores)).max(1);
+        let count_with = |cores| listed.iter().filter(|it| it.cores >= cores).count();
+        let (size, most, large) = (size_for(LARGE_CORES), count_for(LARGE_CORES), count_with(LARGE_CORES));
         let is_enough = |count: &usize| listed.len() <= count * (size + size / 2);
         [large - large / 8, large]
             .map(|voters| most.min(voters / VOTERS))
             .into_iter()
             .find(is_enough)
-            .unwrap_or(most)
+            .unwrap_or_else(|| count_for(if count_with(2) >= VOTERS * count_for(2) { 2 } else { 1 }))
     }
 
     /// The first three of each cell are its voters. The rest are dealt out, so that all cells get their share of
@@ -143,7 +151,7 @@ mod tests {
     use super::*;
     use crate::plan::Role;
 
-    const LAYOUT: Layout = Layout { cell_size: Layout::CELL_SIZE };
+    const LAYOUT: Layout = Layout { cell_size: None };
     const EMPTY: &str = "name = \"test\"";
 
     /// One in ten is large, and `rack` says where each stands.
@@ -173,6 +181,17 @@ mod tests {
             |role| plan.with_role(role).filter(|it| plan.machines[it.machine].name.ends_with('0')).count();
         assert_eq!((plan.etcd_groups().len(), on_large(Role::Mon), on_large(Role::Server)), (20, 60, 70));
         assert_eq!(plan.warnings(), Vec::<String>::new());
+    }
+
+    #[test]
+    fn small_voters_get_small_cells() {
+        let count_cells = |cores: fn(usize) -> u16| {
+            let line = |n| format!("m{n} 10.0.{}.{} r{} {}\n", n / 250, n % 250, n % 6, cores(n));
+            let list = String::from_iter((0..350).map(line));
+            config::parse(&LAYOUT.extend(EMPTY, &list).unwrap()).unwrap().etcd_groups().len()
+        };
+        assert_eq!([count_cells(|_| 1), count_cells(|_| 2), count_cells(|_| 4)], [31, 21, 11]);
+        assert_eq!(count_cells(|n| if n < 3 { 8 } else { 2 }), 21);
     }
 
     #[test]

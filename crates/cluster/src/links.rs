@@ -371,7 +371,8 @@ mod tests {
     fn a_question_goes_first_through_the_machines_that_reach_both_ends() {
         let list: String =
             ('a'..='h').zip(1..).map(|(name, n)| format!("{name} 10.0.0.{n} r{n} 4\n")).collect();
-        let configuration = Layout { cell_size: 8 }.extend("name = 'test'\ndata = '/data'", &list).unwrap();
+        let configuration =
+            Layout { cell_size: Some(8) }.extend("name = 'test'\ndata = '/data'", &list).unwrap();
         let plan = CurrentPlan::new(crate::config::parse(&configuration).unwrap(), 0);
         let index = |name: &str| plan.machines.iter().position(|it| it.name == name).unwrap();
         let links = Links::new(plan.clone(), index("e"));

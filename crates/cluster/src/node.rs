@@ -72,6 +72,11 @@ pub trait Service: Send + Sync {
         std::future::pending().await
     }
 
+    /// Ends, with the reason, when its group would work better without its process for a moment.
+    async fn until_in_the_way(&self, _node: &Node) -> &'static str {
+        std::future::pending().await
+    }
+
     /// Mends what needs no restart, for as long as the node's process runs.
     async fn maintain(&self, _node: &Node) -> Infallible {
         std::future::pending().await
@@ -368,6 +373,7 @@ impl Node {
                 never = self.service.maintain(self) => match never {},
                 damage = self.service.find_damage(self) => (damage.into(), Some(Failure::Wrong)),
                 reason = self.needs_restart() => (reason.into(), None),
+                reason = self.service.until_in_the_way(self) => (reason.into(), None),
                 reason = self.must_stop_for_group() => (reason.into(), None),
                 () = self.service.until_outdated(self) => {
                     grace = self.grace();
@@ -434,7 +440,11 @@ impl Node {
         self.state.send_modify(|state| state.release = release);
         files::remove(&self.override_mark())?;
         command.stderr(process::log_to(&self.log()));
-        Daemon::spawn(&mut command).context("it cannot be started")
+        let daemon = Daemon::spawn(&mut command).context("it cannot be started")?;
+        if matches!(self.me.role, Role::Etcd { .. }) {
+            daemon.favour();
+        }
+        Ok(daemon)
     }
 
     /// Helps a new process to settle, and ends only if that takes too long.

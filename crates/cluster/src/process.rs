@@ -8,7 +8,7 @@ use std::process::{ExitStatus, Output, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, setpriority_pgrp};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::timeout;
 
@@ -16,6 +16,9 @@ use crate::plan::{Plan, Role};
 
 const LOG_BYTES: u64 = 32 << 20;
 const VERSION_LIMIT: Duration = Duration::from_secs(30);
+const FAVOURED_NICENESS: i32 = -10;
+/// On a smaller machine a favoured process could starve the page server.
+const CORES_TO_FAVOUR: usize = 8;
 
 /// Checks that the programs for one machine's nodes are installed.
 pub fn find_programs(plan: &Plan, machine: usize) -> Result<()> {
@@ -86,6 +89,16 @@ impl Daemon {
         shell.args(["-c", "trap '' HUP; read _; kill -s KILL 0"]).process_group(group);
         let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
         Ok(Self { child, _pipe: shell.stdin.take() })
+    }
+
+    /// Lets its threads have a core before others do, if the system allows that. A write passes through some twenty of etcd's,
+    /// and on a busy machine would wait for a core at each. journal/commit-pipeline.md has the figures.
+    pub fn favour(&self) {
+        if let Some(group) = self.child.id().and_then(|id| Pid::from_raw(id.try_into().ok()?))
+            && std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= CORES_TO_FAVOUR)
+        {
+            _ = setpriority_pgrp(Some(group), FAVOURED_NICENESS);
+        }
     }
 }
 

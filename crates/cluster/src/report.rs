@@ -12,11 +12,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use pagefold_store::etcd::Funnel;
 use prost::Message;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -340,6 +341,7 @@ async fn ask<T: DeserializeOwned>(
 /// Answers questions for ever.
 pub async fn answer_all(
     listener: TcpListener,
+    funnel: Funnel,
     plan: Arc<CurrentPlan>,
     nodes: Nodes,
     links: Arc<Links>,
@@ -353,7 +355,16 @@ pub async fn answer_all(
         tokio::select! {
             biased;
             Some(asked) = silent.tasks.join_next() => {
-                let Ok(Ok(Ok::<Call, _>(call))) = asked else { continue };
+                let call = match asked {
+                    Ok(Ok(Ok(Caller::Asks(call)))) => call,
+                    Ok(Ok(Ok(Caller::WantsFunnel(socket)))) => {
+                        if socket.peer_addr().is_ok_and(|it| etcd::funnels::admits(&reporter.plan, it.ip())) {
+                            funnel.take(socket);
+                        }
+                        continue;
+                    }
+                    _ => continue,
+                };
                 while supervisors.try_join_next().is_some() || strangers.tasks.try_join_next().is_some() {}
                 let is_authentic = call.is_authentic();
                 let answer = timeout(SLOW_QUESTION_LIMIT, reporter.clone().answer(call));
@@ -364,10 +375,26 @@ pub async fn answer_all(
                 }
             }
             accepted = listener.accept() => match accepted {
-                Ok((socket, _)) => silent.spawn(timeout(QUESTION_LIMIT, Call::receive(socket, key))),
+                Ok((socket, _)) => silent.spawn(timeout(QUESTION_LIMIT, Caller::at(socket, key))),
                 Err(_) => sleep(Duration::from_millis(100)).await,
             },
         }
+    }
+}
+
+enum Caller {
+    Asks(Call),
+    WantsFunnel(TcpStream),
+}
+
+impl Caller {
+    async fn at(socket: TcpStream, key: exchange::Key) -> Result<Self> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        if Funnel::is_meant(first[0]) {
+            return Ok(Self::WantsFunnel(socket));
+        }
+        Call::receive(socket, key).await.map(Self::Asks)
     }
 }
 

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use futures::future::{join_all, select_ok};
 use pagefold_protocol::frame::GREETING;
+use pagefold_store::etcd::FUNNELS;
 use pagefold_store::{CommitStore, Etcd, LeasePrefix, Op, Write};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -21,7 +22,7 @@ use uuid::Uuid;
 use crate::erasure::Failures;
 use crate::node::{Node, Service};
 use crate::plan::{Plan, Role};
-use crate::{ceph, process};
+use crate::{ceph, etcd, process};
 
 /// A server that is silent for this long is reported by `pagefold status`.
 const REPORTED_SILENCE: Duration = Duration::from_secs(5);
@@ -149,6 +150,7 @@ impl Service for Server {
         command.args(["--listen", &plan.address(&node.me), "--advertise", &plan.advertised(&node.me)]);
         command.args(groups.iter().flat_map(|group| ["--etcd", group]));
         command.env("PAGEFOLD_ETCD_IS_SUPERVISED", plan.own_etcd.is_empty().to_string());
+        command.env(FUNNELS, etcd::funnels::list(plan));
         command.args(["--home", &plan.home(&node.me).to_string()]);
         // The bucket's address has a key in it, and anyone can read a command line.
         command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);

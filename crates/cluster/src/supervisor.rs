@@ -20,7 +20,7 @@ use crate::links::Links;
 use crate::node::{Node, Nodes};
 use crate::plan::{Plan, Role};
 use crate::retirement::CurrentPlan;
-use crate::{files, process, report, server};
+use crate::{etcd, files, process, report, server};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// After this, running servers are enough to call a machine ready, whatever else is missing.
@@ -107,6 +107,7 @@ impl Supervisor {
             .with_context(|| format!("cannot listen on {address}"))?;
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
+        let funnel = etcd::funnels::start(plan.clone(), index)?;
 
         let links = Links::new(plan.clone(), index);
         let ((sender, nodes), data) = (watch::channel(Vec::new()), plan.machines[index].data.clone());
@@ -124,6 +125,7 @@ impl Supervisor {
         let mut chores = JoinSet::new();
         chores.spawn(vital(report::answer_all(
             listener,
+            funnel,
             plan.clone(),
             nodes.clone(),
             links.clone(),

@@ -2,7 +2,7 @@
 //!
 //! The content is hashed with LtHash (Lewi, Kim, Maykov and Weis, 2019), which a commit can update from its
 //! own pages. Unlike the [`Checksum`](crate::Checksum), it cannot be steered to a chosen value.
-//! `docs/formats.md` has every byte that is hashed.
+//! `design/formats.md` has every byte that is hashed.
 
 use std::fmt;
 

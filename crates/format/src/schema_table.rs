@@ -23,6 +23,11 @@ pub struct SchemaRow {
 }
 
 impl SchemaRow {
+    /// `ALTER TABLE` keeps it, and `VACUUM` may lower it.
+    pub fn rowid(&self) -> i64 {
+        self.rowid
+    }
+
     /// Which of the four it is.
     pub fn kind(&self) -> &[u8] {
         self.text(0)

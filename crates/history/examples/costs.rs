@@ -59,7 +59,7 @@ async fn commit(history: &History, store: &dyn CommitStore, pages: impl Iterator
         images.push((number, Page::from(page)));
     }
     let (version, shape) = (head.next(), Shape { page_count: PAGES, ..Shape::default() });
-    let commit = Commit { version, time: history.stamp(version), shape, ..Commit::default() };
+    let commit = Commit { version, time: history.times().stamp(version), shape, ..Commit::default() };
     let record = Record { commit, changes, staged: None, author: Default::default() };
 
     let start = Instant::now();

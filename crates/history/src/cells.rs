@@ -40,62 +40,67 @@ impl OtherCells {
     }
 }
 
-impl History {
+/// The cells that have a database's packs, and the room there.
+#[derive(Clone, Copy)]
+pub struct Whereabouts<'a>(pub(crate) &'a History);
+
+impl Whereabouts<'_> {
     /// The cell that new layers go to. The sequencer asks for each commit, so this takes no lock.
-    pub fn cell(&self) -> usize {
-        self.archive.pack_store().cell_of_group(self.group_for_layers())
+    pub fn cell(self) -> usize {
+        self.0.archive.pack_store().cell_of_group(self.group_for_layers())
     }
 
     /// Whether the cluster has no other cell.
-    pub fn is_in_only_cell(&self) -> bool {
-        self.archive.pack_store().cell_count() == 1
+    pub fn is_in_only_cell(self) -> bool {
+        self.0.archive.pack_store().cell_count() == 1
     }
 
-    fn group_for_layers(&self) -> u16 {
-        self.versions
+    fn group_for_layers(self) -> u16 {
+        self.0
+            .versions
             .published
             .load()
             .group_for_layers
-            .unwrap_or(self.archive.options.locator.group_of(self.id))
+            .unwrap_or(self.0.archive.options.locator.group_of(self.0.id))
     }
 
-    pub(crate) fn cell_of(&self, layer: &Layer) -> usize {
-        let group = layer.id.host.unwrap_or(self.archive.options.locator.group_of(layer.id.home));
-        self.archive.packs.store.cell_of_group(group)
+    pub(crate) fn cell_of(self, layer: &Layer) -> usize {
+        let group = layer.id.host.unwrap_or(self.0.archive.options.locator.group_of(layer.id.home));
+        self.0.archive.packs.store.cell_of_group(group)
     }
 
-    fn space(&self) -> Option<Space> {
-        self.archive.packs.store.space(self.group_for_layers())
+    fn space(self) -> Option<Space> {
+        self.0.archive.packs.store.space(self.group_for_layers())
     }
 
     /// For folds and merges.
-    pub(crate) fn room(&self) -> u64 {
+    pub(crate) fn room(self) -> u64 {
         self.space().map_or(u64::MAX, |space| space.for_layers())
     }
 
-    pub(crate) fn require_room(&self, bytes: u64) -> Result<(), Error> {
+    pub(crate) fn require_room(self, bytes: u64) -> Result<(), Error> {
         let full = || Error::Unavailable("the disk is full; free some space in the pack store".into());
         (bytes <= self.room()).then_some(()).ok_or_else(full)
     }
 
     /// Whether commits are refused for that, or soon will be.
-    pub(crate) fn is_short_of_room(&self) -> bool {
-        self.room() < space::LEFT_BY_COMMITS + self.archive.unfolded(self.cell())
+    pub(crate) fn is_short_of_room(self) -> bool {
+        self.room() < space::LEFT_BY_COMMITS + self.0.archive.unfolded(self.cell())
     }
 
     /// For collection, which has a reserve.
-    pub(crate) fn room_to_collect(&self) -> u64 {
+    pub(crate) fn room_to_collect(self) -> u64 {
         self.space().map_or(u64::MAX, |space| space.for_collection())
     }
 
     /// Sends new layers to another cell, if theirs is nearly full and another has much more room.
-    pub(crate) async fn find_room(&self) -> Result<(), Error> {
-        let store = &*self.archive.packs.store;
+    pub(crate) async fn find_room(self) -> Result<(), Error> {
+        let store = &*self.0.archive.packs.store;
         let Some(here) = store.measure_space(self.group_for_layers()).await else { return Ok(()) };
         // A move that was asked for goes on while its layers fit.
-        let fits = self.choose_to_move(&self.manifest()).map(|layer| layer.bytes <= here.for_layers());
+        let fits = self.choose_to_move(&self.0.manifest()).map(|layer| layer.bytes <= here.for_layers());
         // A layer that is being copied has taken some of its room already.
-        if fits == Some(false) && self.maintenance.rewriting.try_lock().is_ok() {
+        if fits == Some(false) && self.0.maintenance.rewriting.try_lock().is_ok() {
             self.give_up_move(self.cell()).await?;
             let Some(there) = store.measure_space(self.group_for_layers()).await else { return Ok(()) };
             return self.leave_if_short(there, false).await;
@@ -103,10 +108,10 @@ impl History {
         self.leave_if_short(here, fits == Some(true)).await
     }
 
-    async fn leave_if_short(&self, here: Space, is_moving: bool) -> Result<(), Error> {
-        let store = &*self.archive.packs.store;
+    async fn leave_if_short(self, here: Space, is_moving: bool) -> Result<(), Error> {
+        let store = &*self.0.archive.packs.store;
         let is_short = here.is_nearly_full() && !is_moving || self.is_short_of_room();
-        if !is_short || store.cell_count() == 1 || !(self.archive.options.may_reshape)() {
+        if !is_short || store.cell_count() == 1 || !(self.0.archive.options.may_reshape)() {
             return Ok(());
         }
         let others = (0..store.cell_count()).filter(|cell| *cell != self.cell());
@@ -127,15 +132,15 @@ impl History {
         }
         // At random, or all of a cell's databases would fill the same one next.
         let Some((cell, _)) = fastrand::choice(cells) else { return Ok(()) };
-        tracing::warn!(database = %self.id, "cell {} is nearly full, so new layers go to cell {cell}", self.cell());
+        tracing::warn!(database = %self.0.id, "cell {} is nearly full, so new layers go to cell {cell}", self.cell());
         self.use_cell(cell, false).await
     }
 
     /// Has new layers go to a cell, moves the others there, and waits for that. A later owner goes on with it.
     ///
     /// Layers that are shared through forks are left to a retirement into that cell, which copies them once for all.
-    pub async fn move_to_cell(&self, cell: usize) -> Result<(), Error> {
-        let store = &*self.archive.packs.store;
+    pub async fn move_to_cell(self, cell: usize) -> Result<(), Error> {
+        let store = &*self.0.archive.packs.store;
         let no_cell =
             || Error::Invalid(format!("there is no cell {cell}; the last is {}", store.cell_count() - 1));
         let space = store.measure_space(store.group_in(cell).ok_or_else(no_cell)?).await;
@@ -146,22 +151,25 @@ impl History {
                 _ => format!("cell {cell} has too little room for the database"),
             })
         };
-        if space != Space::CLOSED && self.is_being_retired_into(cell).await? && self.shares_packs().await? {
+        if space != Space::CLOSED
+            && self.is_being_retired_into(cell).await?
+            && self.0.purger().shares_packs().await?
+        {
             self.use_cell(cell, false).await?;
-            return self.checkpoint().await;
+            return self.0.checkpoints().checkpoint().await;
         }
-        let bytes: u64 = self.outside(&self.manifest(), cell).map(|it| it.bytes).sum();
-        if space.for_layers() < bytes + space::LEFT_BY_COMMITS + self.archive.unfolded(self.cell()) {
+        let bytes: u64 = self.outside(&self.0.manifest(), cell).map(|it| it.bytes).sum();
+        if space.for_layers() < bytes + space::LEFT_BY_COMMITS + self.0.archive.unfolded(self.cell()) {
             return Err(no_room());
         }
-        let folded = self.manifest().folded.version;
+        let folded = self.0.manifest().folded.version;
         self.use_cell(cell, true).await?;
-        if let Err(error) = Box::pin(self.tidy_now(Wanted::Now)).await {
+        if let Err(error) = Box::pin(self.0.tidy_now(Wanted::Now)).await {
             _ = self.give_up_move(cell).await;
             return Err(error);
         }
         // Newer layers may have gone on to a cell with more room by now.
-        let manifest = self.manifest();
+        let manifest = self.0.manifest();
         if self.cell() == cell || self.outside(&manifest, cell).all(|layer| layer.first > folded) {
             Ok(())
         } else if manifest.extras.cells.gathers {
@@ -172,9 +180,9 @@ impl History {
     }
 
     /// Whether some of its layers are in a cell that this one is to replace.
-    async fn is_being_retired_into(&self, cell: usize) -> Result<bool, Error> {
-        let store = &*self.archive.packs.store;
-        let others = BTreeSet::from_iter(self.outside(&self.manifest(), cell).map(|it| self.cell_of(it)));
+    async fn is_being_retired_into(self, cell: usize) -> Result<bool, Error> {
+        let store = &*self.0.archive.packs.store;
+        let others = BTreeSet::from_iter(self.outside(&self.0.manifest(), cell).map(|it| self.cell_of(it)));
         for other in others {
             if let Some(group) = store.group_in(other)
                 && store.successors(group).await?.iter().any(|it| store.cell_of_group(*it) == cell)
@@ -186,60 +194,62 @@ impl History {
     }
 
     /// Ends a move to `cell` that is unfinished. New layers go to where the rest of the history is.
-    async fn give_up_move(&self, cell: usize) -> Result<(), Error> {
-        let rest = self.choose_to_move(&self.manifest()).map(|layer| self.cell_of(&layer));
+    async fn give_up_move(self, cell: usize) -> Result<(), Error> {
+        let rest = self.choose_to_move(&self.0.manifest()).map(|layer| self.cell_of(&layer));
         match rest.filter(|_| self.cell() == cell) {
             Some(rest) => self.use_cell(rest, false).await,
             None => Ok(()),
         }
     }
 
-    async fn use_cell(&self, cell: usize, gathers: bool) -> Result<(), Error> {
-        let store = &*self.archive.packs.store;
-        let own = store.cell_of_group(self.archive.options.locator.group_of(self.id));
+    async fn use_cell(self, cell: usize, gathers: bool) -> Result<(), Error> {
+        let store = &*self.0.archive.packs.store;
+        let own = store.cell_of_group(self.0.archive.options.locator.group_of(self.0.id));
         let current = store.group_in(cell).filter(|_| cell != own);
-        self.publish(|manifest| {
-            let cells = &mut manifest.extras.cells;
-            (cells.current, cells.gathers) = (current, gathers);
-            cells.used.extend(current);
-            cells.left.retain(|host| Some(*host) != current);
-        })
-        .await
+        self.0
+            .publish(|manifest| {
+                let cells = &mut manifest.extras.cells;
+                (cells.current, cells.gathers) = (current, gathers);
+                cells.used.extend(current);
+                cells.left.retain(|host| Some(*host) != current);
+            })
+            .await
     }
 
     /// Stops depending on the cells in which it has nothing any more.
-    pub(crate) async fn leave_empty_cells(&self) -> Result<(), Error> {
+    pub(crate) async fn leave_empty_cells(self) -> Result<(), Error> {
         let is_idle =
-            |cells: &OtherCells, host| cells.current != Some(host) && !self.layer_refs.knows_host(host);
-        let cells = self.manifest().extras.cells.clone();
+            |cells: &OtherCells, host| cells.current != Some(host) && !self.0.layer_refs.knows_host(host);
+        let cells = self.0.manifest().extras.cells.clone();
         for &host in &cells.used {
-            if is_idle(&cells, host) && self.archive.layers_in(self.id, Some(host)).await?.is_empty() {
-                self.publish(|manifest| {
-                    let cells = &mut manifest.extras.cells;
-                    if is_idle(cells, host) && cells.used.remove(&host) {
-                        cells.left.insert(host);
-                    }
-                })
-                .await?;
+            if is_idle(&cells, host) && self.0.archive.layers_in(self.0.id, Some(host)).await?.is_empty() {
+                self.0
+                    .publish(|manifest| {
+                        let cells = &mut manifest.extras.cells;
+                        if is_idle(cells, host) && cells.used.remove(&host) {
+                            cells.left.insert(host);
+                        }
+                    })
+                    .await?;
             }
         }
         Ok(())
     }
 
-    fn outside<'a>(&self, manifest: &'a Manifest, cell: usize) -> impl Iterator<Item = &'a Layer> {
+    fn outside(self, manifest: &Manifest, cell: usize) -> impl Iterator<Item = &Layer> {
         manifest.all_layers().filter(move |layer| layer.inline.is_none() && self.cell_of(layer) != cell)
     }
 
     /// The next layer that is to follow the new ones.
-    pub(crate) fn choose_to_move(&self, manifest: &Manifest) -> Option<Layer> {
+    pub(crate) fn choose_to_move(self, manifest: &Manifest) -> Option<Layer> {
         self.outside(manifest, self.cell()).take_while(|_| manifest.extras.cells.gathers).next().cloned()
     }
 
     /// Replaces a layer with a copy. That has the same fingerprint, so a backup need not copy it again.
-    pub(crate) async fn move_layer(&self, layer: Layer) -> Result<(), Error> {
+    pub(crate) async fn move_layer(self, layer: Layer) -> Result<(), Error> {
         self.require_room(layer.bytes)?;
-        let (packs, is_damaged) = (&self.archive.packs, self.manifest().is_damaged(&layer));
-        let (id, reference) = self.new_layer();
+        let (packs, is_damaged) = (&self.0.archive.packs, self.0.manifest().is_damaged(&layer));
+        let (id, reference) = self.0.new_layer();
         let copy = Layer { id, reference, ..layer.clone() };
         let mut checker = None;
         if !is_damaged {
@@ -258,19 +268,20 @@ impl History {
                 checker.as_ref().map_or(Ok(()), |checker| checker.check(pack, &content))?;
                 let packs = packs.clone();
                 let put = async move { packs.put(&id.pack_name(pack), content).await };
-                PutNotes::around(PutNotes::of(self), put).await
+                PutNotes::around(PutNotes::of(self.0), put).await
             }
             .boxed()
         };
         let copies: Vec<_> = layer.packs().map(copy_pack).collect();
         stream::iter(copies).buffer_unordered(PARALLEL_COPIES).try_collect::<()>().await?;
-        self.layer_refs.note_finished(&copy);
+        self.0.layer_refs.note_finished(&copy);
         packs.expect_damage([&copy].into_iter().filter(|_| is_damaged));
-        self.announce(&copy).await;
-        self.publish(|manifest| {
-            let layers = manifest.layers.iter_mut().chain(manifest.pinned.layers_mut());
-            layers.filter(|it| it.id == from).for_each(|it| *it = copy.clone());
-        })
-        .await
+        self.0.announce(&copy).await;
+        self.0
+            .publish(|manifest| {
+                let layers = manifest.layers.iter_mut().chain(manifest.pinned.layers_mut());
+                layers.filter(|it| it.id == from).for_each(|it| *it = copy.clone());
+            })
+            .await
     }
 }

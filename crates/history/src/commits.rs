@@ -34,7 +34,7 @@ impl Versions {
         }
     }
 
-    /// The last kept commit at or before a time, if there is one. Unlike [`version_at`](crate::History::version_at) this
+    /// The last kept commit at or before a time, if there is one. Unlike [`version_at`](crate::Times::version_at) this
     /// writes nothing, and so its answer about the present may change.
     pub async fn commit_before(&self, time: Timestamp) -> Result<Option<Commit>, Error> {
         self.last_commit(|_, at| at <= time).await

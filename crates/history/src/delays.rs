@@ -43,8 +43,8 @@ pub async fn purge_and_explain<F: Future<Output = Result<(), Error>>>(
 async fn uncounted_time(history: &History) -> Result<Option<String>, Error> {
     let window = history.retention();
     let slack = (window / PARTS_OF_A_WINDOW).clamp(LEAST_SLACK, SMALL_STEP);
-    let due = Timestamp(history.date().0.saturating_sub(micros(window.saturating_add(slack))));
-    if history.hold().is_some() || due <= history.horizon() {
+    let due = Timestamp(history.times().date().0.saturating_sub(micros(window.saturating_add(slack))));
+    if history.hold().is_some() || due <= history.times().horizon() {
         return Ok(None);
     }
     let last = match history.versions.last_commit(|_, at| at <= due).await {
@@ -54,7 +54,7 @@ async fn uncounted_time(history: &History) -> Result<Option<String>, Error> {
         Err(error) => return Err(error),
     };
     // After one window a purge vouches for the rest.
-    let wait = || Duration::from_micros(last.0.saturating_sub(history.horizon().0)).min(window);
+    let wait = || Duration::from_micros(last.0.saturating_sub(history.times().horizon().0)).min(window);
     let deadline = Instant::now() + TO_CATCH_UP;
     while (Duration::from_micros(1)..TO_CATCH_UP).contains(&wait()) && Instant::now() < deadline {
         sleep(LEAST_SLACK / 2).await;

@@ -241,12 +241,12 @@ impl History {
 
     /// Goes back to the window that was last set, once the longer one that a recovery has kept has run out.
     pub(crate) async fn resume_window(&self) -> Result<(), Error> {
-        let now = self.believed().time();
+        let now = self.times().believed().time();
         let is_due = |it: &NextWindow| it.from <= now;
         if !self.manifest().extras.next_window.as_ref().is_some_and(is_due) {
             return Ok(());
         }
-        let is_mirror = self.mirrored_through().is_some();
+        let is_mirror = self.mirroring().mirrored_through().is_some();
         self.publish(|manifest| {
             if let Some(next) = manifest.extras.next_window.take_if(|it| is_due(it)).filter(|_| !is_mirror) {
                 manifest.retention = next.length;

@@ -33,7 +33,7 @@ impl History {
 
     /// The same, but if it `may_inline`, a small layer stays in the manifest.
     pub(crate) async fn fold_or_inline(&self, version: Version, may_inline: bool) -> Result<(), Error> {
-        self.start_chain_if_small().await?;
+        self.proofs().start_chain_if_small().await?;
         let _folding = self.maintenance.folding.lock().await;
         loop {
             drop(self.settled().await?);
@@ -41,8 +41,8 @@ impl History {
             if folded >= version {
                 return Ok(());
             }
-            self.list_checkpoints().await?;
-            self.find_room().await?;
+            self.checkpoints().list_checkpoints().await?;
+            self.whereabouts().find_room().await?;
             // Sealing as late as possible keeps an outage from leaving a small segment for each attempt.
             let segment = {
                 let mut state = self.versions.state.write();
@@ -78,23 +78,23 @@ impl History {
         is_inline: bool,
     ) -> Result<(Layer, Option<Anchor>), Error> {
         if segment.weight > SMALL_SEGMENT {
-            self.require_room(segment.weight)?;
+            self.whereabouts().require_room(segment.weight)?;
         }
         let open = if is_inline { PageSet::new() } else { segment.open_pages() };
-        let has_images =
-            !open.is_empty() && self.affords_images(open.len() * last.shape.page_size.bytes() as u64);
+        let has_images = !open.is_empty()
+            && self.merger().affords_images(open.len() * last.shape.page_size.bytes() as u64);
         if let Some(delegator) = Delegator::of(self).filter(|_| !is_inline)
             && let Some((layer, anchor)) = delegator.fold(segment, has_images).await
         {
             return Ok((layer, Some(anchor)));
         }
-        let anchor = self.anchor_for_fold(last.version).await?;
-        let _permit = self.archive.cell(self.cell()).folds.acquire().await;
+        let anchor = self.proofs().anchor_for_fold(last.version).await?;
+        let _permit = self.archive.cell(self.whereabouts().cell()).folds.acquire().await;
         let write = |images| Box::pin(self.versions.write_segment(LayerWriter::new(self), segment, images));
         if has_images {
             match tokio::time::timeout(TIME_FOR_IMAGES, write(Images::Fresh(open, last.version))).await {
                 Ok(Ok(writer)) => return Ok((writer.finish(Kind::Changes).await?.0, anchor)),
-                _ => self.note_left_open(),
+                _ => self.merger().note_left_open(),
             }
         }
         Ok((write(Images::None).await?.finish_or_inline(Kind::Changes, is_inline).await?.0, anchor))

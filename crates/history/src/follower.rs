@@ -24,7 +24,7 @@ use crate::log;
 use crate::proof::Prover;
 use crate::replayed::Followed;
 use crate::sightings::Sightings;
-use crate::{Archive, Error, History, Versions};
+use crate::{Archive, Error, History, Preload, Versions};
 
 /// An owner waits this long for an answer to an announcement, and as long again for each [`COPY_RATE`] bytes.
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
@@ -42,8 +42,6 @@ const COPY_ATTEMPTS: usize = 3;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// The most pages that one step brings into the cache.
 const MOST_TO_BUILD: usize = 4096;
-/// And how many of those that nobody has written.
-const PAGES_IN_A_STEP: u32 = 512;
 
 /// A database that is being followed. It is dropped, or given to [`Archive::take_over_from`].
 pub struct Follower {
@@ -60,8 +58,7 @@ pub struct Follower {
     copies: Copies,
     /// The pages that were written up to this version have been brought into the cache.
     built_through: Version,
-    /// So have all before this one.
-    next_page: PageNo,
+    preload: Preload,
 }
 
 /// The reads that a takeover makes before its first write. They can be made before the database has been won.
@@ -163,7 +160,7 @@ impl Follower {
             prover: None,
             copies: Copies::default(),
             built_through: Version(0),
-            next_page: PageNo::FIRST,
+            preload: Preload::default(),
         }
     }
 
@@ -187,11 +184,6 @@ impl Follower {
     /// Has the next step copy again whatever the disk has dropped since.
     pub fn check_copies(&mut self) {
         self.copies.layers.retain(|_, task| task.is_some());
-    }
-
-    /// Whether the owner is waiting for a step. Asking costs a third of what a step does.
-    pub async fn is_awaited(&self) -> Result<bool, Error> {
-        Ok(!self.store.scan_keys(self.keys.announcements(), 1).await?.is_empty())
     }
 
     /// What it has read, once it has caught up. They follow each later step, and a takeover.
@@ -246,27 +238,8 @@ impl Follower {
     /// Brings the next part of a small database into the cache. A busy one's new owner would otherwise build each page
     /// just when all of its clients have been kept waiting.
     pub async fn preload(&mut self) -> Result<(), Error> {
-        let Some(versions) = self.versions() else { return Ok(()) };
-        self.next_page = versions.preload_from(self.next_page).await?.unwrap_or(self.next_page);
-        Ok(())
-    }
-}
-
-impl Versions {
-    /// Whether all of the database may be kept in the cache.
-    pub fn is_small(&self) -> bool {
-        self.head().shape.file_size() <= self.archive.options.cache_bytes / 4
-    }
-
-    /// Brings some pages of a small database into the cache, and says where to go on. `None` if there was nothing to do.
-    pub async fn preload_from(&self, PageNo(first): PageNo) -> Result<Option<PageNo>, Error> {
-        let head = self.head();
-        let end = head.shape.page_count.saturating_add(1).min(first.saturating_add(PAGES_IN_A_STEP));
-        if first >= end || !self.is_small() {
-            return Ok(None);
-        }
-        self.read_many(&Vec::from_iter((first..end).map(PageNo)), head.version).await?;
-        Ok(Some(PageNo(end)))
+        let Some(versions) = &self.versions else { return Ok(()) };
+        self.preload.step(versions).await.map(drop)
     }
 }
 

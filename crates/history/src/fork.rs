@@ -22,7 +22,7 @@ impl History {
         child: DatabaseId,
         change: impl FnOnce(&mut Manifest),
     ) -> Result<Commit, Error> {
-        self.unless_superseded()?;
+        self.checkpoints().unless_superseded()?;
         let _pin = self.versions.pin(version)?;
         // One that is kept only for its readers is not in the layers that a fork gets.
         if version < self.versions.pins.gc_horizon() {
@@ -43,22 +43,22 @@ impl History {
             *self.maintenance.folding.lock().await = None;
             Box::pin(self.pack_inline()).await?;
         }
-        let anchor = self.anchor_for_fork(&commit).await?;
+        let anchor = self.proofs().anchor_for_fork(&commit).await?;
 
         // No layer can leave this manifest, and so none can be deleted, until the fork's references are in place.
         let settled = self.settled().await?;
         let mut manifest = Manifest {
             folded: commit,
             anchor,
-            believed: self.believed(),
+            believed: self.times().believed(),
             pinned: Default::default(),
             ..Manifest::clone(&self.manifest())
         };
         manifest.clip_layers(&commit);
         manifest.extras = manifest.extras.for_fork(version);
         manifest.extras.origins = self.origins_for_fork(&commit);
-        self.save_backdating(&mut manifest);
-        self.save_steps(&mut manifest);
+        self.times().save_backdating(&mut manifest);
+        self.times().save_steps(&mut manifest);
         change(&mut manifest);
         let mut ops = manifest.borrow_layers(child);
 
@@ -73,7 +73,7 @@ impl History {
         }
         drop(settled);
         // A commit store that went back to before the references would let this database delete the fork's layers.
-        self.outdate_earlier_copies().await?;
+        self.checkpoints().outdate_earlier_copies().await?;
         Ok(commit)
     }
 }

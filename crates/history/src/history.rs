@@ -16,7 +16,10 @@ use crate::manifest::{Manifest, Publisher};
 use crate::proof::Prover;
 use crate::state::UNWRITTEN_PAGES_IN_A_BYTE;
 use crate::time::Timeline;
-use crate::{Archive, Commit, Pressure, Record, Reservation, Versions};
+use crate::{
+    Archive, Checkpoints, Collector, Commit, Merger, Mirroring, Pressure, Proofs, Purger, Record,
+    Reservation, Times, Verifier, Versions, Whereabouts,
+};
 
 /// One database's versions, as its owner sees them. It folds and collects until it is closed or dropped.
 pub struct History {
@@ -127,7 +130,7 @@ impl History {
 
     /// How to treat the next commit.
     pub fn pressure(&self) -> Pressure {
-        self.archive.pressure(self.cell(), self.versions.published.load().unfolded)
+        self.archive.pressure(self.whereabouts().cell(), self.versions.published.load().unfolded)
     }
 
     /// Keeps room in the log for a commit, if there is any. It has at most this many bytes of whole pages apart
@@ -135,7 +138,7 @@ impl History {
     pub fn reserve(&self, bytes: u64, new_pages: u32, is_staged: bool) -> Option<Reservation> {
         let segment = if is_staged { self.archive.segment_weight() } else { 0 };
         let weight = bytes + segment + u64::from(new_pages) / UNWRITTEN_PAGES_IN_A_BYTE;
-        self.archive.reserve(self.cell(), self.versions.published.load().unfolded, weight)
+        self.archive.reserve(self.whereabouts().cell(), self.versions.published.load().unfolded, weight)
     }
 
     /// Fails if the commit store is too full for commits of any size.
@@ -145,7 +148,9 @@ impl History {
             .options
             .commits_folder
             .as_deref()
-            .map_or(Ok(()), |folder| space::check_for_commit(folder, self.archive.unfolded(self.cell())))
+            .map_or(Ok(()), |folder| {
+                space::check_for_commit(folder, self.archive.unfolded(self.whereabouts().cell()))
+            })
             .map_err(StoreError::Refused)
     }
 
@@ -181,9 +186,56 @@ impl History {
     }
 }
 
+impl History {
+    /// See [`Times`].
+    pub fn times(&self) -> Times<'_> {
+        Times(self)
+    }
+
+    /// See [`Mirroring`].
+    pub fn mirroring(&self) -> Mirroring<'_> {
+        Mirroring(self)
+    }
+
+    /// See [`Checkpoints`].
+    pub fn checkpoints(&self) -> Checkpoints<'_> {
+        Checkpoints(self)
+    }
+
+    /// See [`Whereabouts`].
+    pub fn whereabouts(&self) -> Whereabouts<'_> {
+        Whereabouts(self)
+    }
+
+    /// See [`Collector`].
+    pub fn collector(&self) -> Collector<'_> {
+        Collector(self)
+    }
+
+    /// See [`Purger`].
+    pub fn purger(&self) -> Purger<'_> {
+        Purger(self)
+    }
+
+    /// See [`Proofs`].
+    pub fn proofs(&self) -> Proofs<'_> {
+        Proofs(self)
+    }
+
+    /// See [`Merger`].
+    pub fn merger(&self) -> Merger<'_> {
+        Merger(self)
+    }
+
+    /// See [`Verifier`].
+    pub fn verifier(&self) -> Verifier<'_> {
+        Verifier(self)
+    }
+}
+
 impl Drop for History {
     fn drop(&mut self) {
         self.close();
-        self.archive.recount(self.cell(), self.versions.state.read().unfolded, 0);
+        self.archive.recount(self.whereabouts().cell(), self.versions.state.read().unfolded, 0);
     }
 }

@@ -13,23 +13,25 @@ impl History {
     /// The end of the hold, while there is one. It ends only by time that steady clocks have counted.
     pub fn hold(&self) -> Option<Timestamp> {
         let until = self.manifest().extras.hold;
-        until.filter(|until| self.believed().time().min(self.archive.trusted_clock().agreed()) < *until)
+        until.filter(|until| {
+            self.times().believed().time().min(self.archive.trusted_clock().agreed()) < *until
+        })
     }
 
     /// Places or lengthens a hold. When this succeeds, the hold would also survive a recovery.
     pub async fn set_hold(&self, until: Timestamp) -> Result<(), Error> {
-        if until <= self.date() {
+        if until <= self.times().date() {
             return Err(Error::Invalid(format!("{} has passed; a hold must end later", words::time(until))));
         }
         let holding = self.holding.lock().await;
         self.archive.trusted_clock().give_up_lead();
         self.publish(|manifest| {
-            self.disbelieve_the_future();
+            self.times().disbelieve_the_future();
             manifest.extras.hold = manifest.extras.hold.max(Some(until));
         })
         .await?;
         drop(holding);
-        self.checkpoint().await?;
+        self.checkpoints().checkpoint().await?;
         match self.manifest().extras.hold.filter(|held| *held > until) {
             Some(held) => Err(Error::Invalid(format!(
                 "the database is held until {}, and a hold can only be lengthened",
@@ -53,8 +55,8 @@ impl History {
     /// A drop at this moment, which can be undone for the length of the window.
     pub fn drop_now(&self) -> Dropped {
         self.archive.drop_at(
-            self.steady_date(),
-            &Manifest { believed: self.believed(), ..Manifest::clone(&self.manifest()) },
+            self.times().steady_date(),
+            &Manifest { believed: self.times().believed(), ..Manifest::clone(&self.manifest()) },
         )
     }
 
@@ -63,16 +65,17 @@ impl History {
         self.fold().await?;
         // Its checkpoint says that nothing was committed up to the drop. If that date is in doubt, as after a restart,
         // it binds later commits only once the drop is undone, and unless the clock has gone back by much.
-        let now = if dropped.is_some() { self.sure_time() } else { self.archive.trusted_clock().date() };
+        let now =
+            if dropped.is_some() { self.times().sure_time() } else { self.archive.trusted_clock().date() };
         let at = dropped.or(self.manifest().extras.dropped).map(|it| it.at);
         let closed = at.filter(|at| *at <= after(now, SMALL_STEP)).unwrap_or_default();
-        self.spend(closed);
+        self.times().spend(closed);
         self.publish(|manifest| {
             manifest.extras.dropped = dropped;
             manifest.closed_time = manifest.closed_time.max(closed);
         })
         .await?;
-        self.checkpoint().await
+        self.checkpoints().checkpoint().await
     }
 
     /// Whether the manifest says that the database is dropped.

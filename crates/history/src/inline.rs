@@ -54,8 +54,8 @@ impl History {
             if run.is_empty() {
                 break;
             }
-            let _permit = self.archive.cell(self.cell()).folds.acquire().await;
-            Box::pin(self.merge(run, Closing::IfCheap)).await?;
+            let _permit = self.archive.cell(self.whereabouts().cell()).folds.acquire().await;
+            Box::pin(self.merger().merge(run, Closing::IfCheap)).await?;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Folds and merges as *jobs*, which an owner has a relay do. `journal/relay-jobs.md` has the reasons.
+//! Folds, merges and the steps of a collection as *jobs*, which an owner has a relay do. `journal/relay-jobs.md` has the reasons.
 //!
 //! The owner alone chooses the work, names the layer, keeps its reference, publishes and deletes. The relay hashes the commits
 //! and stores the layer's packs. If it fails or is slow, the owner gives that name up, and does the work itself under another.
@@ -6,6 +6,7 @@
 //! A relay that has been given up on may still be writing. Each of its puts therefore has a [note](crate::put_notes), which it can
 //! write only in the job's epoch and while the job's *permit* is in the commit store. A purge takes that away.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -13,11 +14,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use pagefold_format::proof::Digest;
-use pagefold_format::{Epoch, Version};
+use pagefold_format::{Epoch, PageNo, Version};
 use pagefold_store::{Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::collect::flatten::Step;
 use crate::images::Images;
 use crate::keys::{self, only};
 use crate::layer::{Kind, Layer, LayerId, LayerWriter, Shares};
@@ -62,17 +64,47 @@ struct Job {
 #[derive(Serialize, Deserialize)]
 enum Work {
     /// The commits after one, up to another. The anchor is that of the first.
-    Fold { after: Version, last: Commit, anchor: Anchor, has_images: bool },
-    /// These layers of the manifest, each with its fingerprint.
-    Merge { layers: Vec<(LayerId, u64)>, images: Images },
+    Fold {
+        after: Version,
+        last: Commit,
+        anchor: Anchor,
+        has_images: bool,
+    },
+    Merge {
+        layers: Vec<Name>,
+        images: Images,
+    },
+    Collect {
+        layers: Vec<Name>,
+        step: Step,
+    },
+}
+
+/// A layer of the manifest, with its fingerprint and the pages that collection has left it.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Name(LayerId, u64, Range<u32>);
+
+impl Name {
+    fn of(layer: &Layer) -> Self {
+        Self(layer.id, layer.fingerprint(), layer.cut.pages.clone())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Done {
     layer: Layer,
     shares: Shares,
-    /// For a fold, each commit's content digest, and the anchor after the last.
-    proved: Option<(Vec<Digest>, Anchor)>,
+    rest: Rest,
+}
+
+/// What a job gives besides its layer.
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    /// Each commit's content digest, and the anchor after the last.
+    Fold(Vec<Digest>, Anchor),
+    Merge,
+    /// Where the next step begins.
+    Collect(Option<PageNo>),
 }
 
 impl Jobs {
@@ -114,22 +146,30 @@ impl<'a> Delegator<'a> {
     /// The layer of the oldest segment that is not folded, and the anchor at its end. Its commits have their digests then.
     pub async fn fold(self, segment: &Segment, has_images: bool) -> Option<(Layer, Anchor)> {
         let (manifest, last) = (self.history.manifest(), *segment.last()?);
-        let anchor = manifest.anchor.clone().filter(Anchor::is_known)?;
+        let anchor = manifest.anchor.clone()?;
+        let bytes = segment.weight + anchor.bytes_to_read(manifest.folded.shape.file_size())?;
         let work = Work::Fold { after: manifest.folded.version, last, anchor: anchor.clone(), has_images };
-        let (layer, proved) = self.run(work, segment.weight).await?;
-        let (contents, end) = proved.filter(|(contents, _)| contents.len() == segment.commits.len())?;
-        self.history.adopt_digests(segment, &anchor, contents, &end).await;
+        let (layer, Rest::Fold(contents, end)) = self.run(work, bytes).await? else { return None };
+        (contents.len() == segment.commits.len()).then_some(())?;
+        self.history.proofs().adopt_digests(segment, &anchor, contents, &end).await;
         Some((layer, end))
     }
 
     /// The layer that says the same as these.
     pub async fn merge(self, layers: &[Layer], images: Images) -> Option<Layer> {
-        let work =
-            Work::Merge { layers: layers.iter().map(|it| (it.id, it.fingerprint())).collect(), images };
+        let work = Work::Merge { layers: layers.iter().map(Name::of).collect(), images };
         self.run(work, layers.iter().map(|it| it.bytes).sum()).await.map(|(layer, _)| layer)
     }
 
-    async fn run(&self, work: Work, bytes: u64) -> Option<(Layer, Option<(Vec<Digest>, Anchor)>)> {
+    /// As [`Step::write`], where no version is pinned.
+    pub async fn collect(self, layers: &[Layer], step: Step) -> Option<(Layer, Option<PageNo>)> {
+        let work = Work::Collect { layers: layers.iter().map(Name::of).collect(), step };
+        let bytes = step.most_bytes.min(layers.iter().map(|it| it.bytes).sum());
+        let (layer, Rest::Collect(next_page)) = self.run(work, bytes).await? else { return None };
+        Some((layer, next_page))
+    }
+
+    async fn run(&self, work: Work, bytes: u64) -> Option<(Layer, Rest)> {
         let Self { history, workers } = *self;
         let ((id, reference), open) = (history.new_layer(), Open(&history.jobs));
         let exchange = async {
@@ -142,7 +182,7 @@ impl<'a> Delegator<'a> {
         let limit = LEAST_TIME + Duration::from_secs(bytes / SLOWEST_RATE);
         let outcome =
             timeout(limit, exchange).await.unwrap_or(Err(Error::Unavailable("it took too long".into())));
-        let Done { layer, shares, proved } = outcome
+        let Done { layer, shares, rest } = outcome
             .inspect_err(
                 |error| tracing::info!(database = %history.id, %error, "a relay's job is left to the owner"),
             )
@@ -156,7 +196,7 @@ impl<'a> Delegator<'a> {
                 _ = history.archive.packs.copy_to_disk(id.pack_name(pack)).await;
             }
         }
-        Some((layer, proved))
+        Some((layer, rest))
     }
 }
 
@@ -188,8 +228,8 @@ pub(crate) async fn stop_strays(history: &History) -> Result<(), Error> {
             "a relay has stopped in the middle of storing a pack; purge again once it runs, or in 15 minutes";
         return Err(Error::Invalid(why.into()));
     }
-    history.find_orphans().await?;
-    history.sweep().await.map(|()| std::mem::forget(unfinished))
+    history.collector().find_orphans().await?;
+    history.collector().sweep().await.map(|()| std::mem::forget(unfinished))
 }
 
 impl Pushed {
@@ -207,13 +247,20 @@ impl Pushed {
             let (archive, store, keys) = (&versions.archive, followed.store.clone(), followed.keys.clone());
             let notes = PutNotes::under_permit(archive.clone(), store, keys, epoch, permit);
             let writer = LayerWriter::for_job(archive, layer, notes);
-            let (layer, proved) = match work {
+            let (layer, rest) = match work {
                 Work::Fold { after, last, anchor, has_images } => {
                     fold(&versions, writer, (after, anchor), last, has_images).await?
                 }
-                Work::Merge { layers, images } => (merge(&versions, writer, &layers, images).await?, None),
+                Work::Merge { layers, images } => {
+                    (versions.write_merged(writer, &find(&versions, &layers)?, images).await?, Rest::Merge)
+                }
+                Work::Collect { layers, step } => {
+                    let (layer, next_page) =
+                        step.write(&archive.packs, &find(&versions, &layers)?, writer, None).await?;
+                    (layer, Rest::Collect(next_page))
+                }
             };
-            Ok::<_, Error>(keys::encode(&Done { shares: layer.shares, layer, proved }))
+            Ok::<_, Error>(keys::encode(&Done { shares: layer.shares, layer, rest }))
         };
         async move { in_spare_time(urgency, Box::pin(work)).await.map_err(|error| error.to_string()) }
     }
@@ -225,7 +272,7 @@ async fn fold(
     (after, anchor): (Version, Anchor),
     last: Commit,
     has_images: bool,
-) -> Result<(Layer, Option<(Vec<Digest>, Anchor)>), Error> {
+) -> Result<(Layer, Rest), Error> {
     if versions.manifest().folded.version != after || versions.commit(last.version).await? != last {
         return Err(out_of_step());
     }
@@ -239,20 +286,13 @@ async fn fold(
     let images = if has_images { Images::Fresh(segment.open_pages(), last.version) } else { Images::None };
     let (layer, _) = versions.write_segment(writer, &segment, images).await?.finish(Kind::Changes).await?;
     offload(move || drop(segment)).await?;
-    Ok((layer, Some((contents, anchor))))
+    Ok((layer, Rest::Fold(contents, anchor)))
 }
 
-async fn merge(
-    versions: &Versions,
-    writer: LayerWriter,
-    names: &[(LayerId, u64)],
-    images: Images,
-) -> Result<Layer, Error> {
+fn find(versions: &Versions, names: &[Name]) -> Result<Vec<Layer>, Error> {
     let manifest = versions.manifest();
-    let find =
-        |name: &(LayerId, u64)| manifest.layers.iter().find(|it| (it.id, it.fingerprint()) == *name).cloned();
-    let layers: Vec<_> = names.iter().map(find).collect::<Option<_>>().ok_or_else(out_of_step)?;
-    versions.write_merged(writer, &layers, images).await
+    let find = |name: &Name| manifest.layers.iter().find(|it| Name::of(it) == *name).cloned();
+    names.iter().map(find).collect::<Option<_>>().ok_or_else(out_of_step)
 }
 
 fn out_of_step() -> Error {

@@ -11,10 +11,10 @@
 //! sorted by page. Neighbouring layers are merged so that they stay few. *Collection* rewrites the oldest
 //! as a *base*, which has one image of each page in place of all that has left the window, and the *sweep* deletes the packs
 //! that nobody needs any more. A *checkpoint* copies the manifest to the pack store, for recovery.
-//! `docs/formats.md` has every byte.
+//! `design/formats.md` has every byte.
 //!
 //! [`Versions`] reads all of this. A [`History`] is the owner's, and changes it. A [`Follower`] replays what another
-//! server changes. Each of the two has a `Versions`.
+//! server changes. Each of the two has a `Versions`. A history's rarer work is reached by subject, as in [`History::times`].
 
 mod archive;
 mod cache;
@@ -54,6 +54,7 @@ mod offload;
 mod origins;
 mod pinned;
 mod pins;
+mod preload;
 mod present;
 mod proof;
 mod purge;
@@ -78,11 +79,13 @@ mod versions;
 pub mod witness;
 
 pub use archive::{Archive, EveryStore, Options, Placement, Pressure, Reservation};
+pub use cells::Whereabouts;
 pub use checkpoint::{
-    Checkpoint, Clocks, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now,
-    Presence, Retired, Supply, Watermark,
+    Checkpoint, Checkpoints, Clocks, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder,
+    Now, Presence, Retired, Supply, Watermark,
 };
 pub use clock::{Clock, MOST_DISAGREEMENT, SystemClock, TOLERANCE, TrustedClock};
+pub use collect::Collector;
 pub use delays::purge_and_explain;
 pub use disk::DiskCache;
 pub use error::Error;
@@ -92,18 +95,23 @@ pub use history::{History, Usage};
 pub use jobs::Workers;
 pub use lapses::{IdLock, LapseRecord};
 pub use log::value_in;
-pub use logs::first_log_entries;
+pub use logs::{await_followers, first_log_entries};
 pub use mend::mend_logs;
-pub use mirror::{Intake, Shipment};
+pub use merge::Merger;
+pub use mirror::{Intake, Mirroring, Shipment};
 pub use offload::offload;
 pub use origins::{LONGEST_FORK, LoggedFork, Origin};
 pub use pins::Pin;
+pub use preload::{Preload, Preloaded};
 pub use present::Presents;
-pub use purge::Storage;
+pub use proof::Proofs;
+pub use purge::{Purger, Storage};
 pub use pushed::{Feed, Pushed};
 pub use put_notes::finish_puts;
 pub use record::{Change, Commit, MAX_INLINE_BYTES, MOST_LISTED_FREE, Record, Stored, Summary};
 pub use spare_time::{Urgency, in_spare_time, spare_time_used};
 pub use spin_then_park::SpinThenPark;
 pub use stage::{Staged, Staging};
+pub use time::Times;
+pub use verify::Verifier;
 pub use versions::Versions;

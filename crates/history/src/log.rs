@@ -134,11 +134,11 @@ impl History {
         let is_signed = records.iter().any(|record| !record.author.is_anonymous());
         let authors = is_signed.then(|| records.iter().map(|record| &record.author).collect::<Vec<_>>());
         // In the same write, or a crash could leave a date that is too early and nothing to say so.
-        let backdated = self.unsaved_backdating().unwrap_or_default();
+        let backdated = self.times().unsaved_backdating().unwrap_or_default();
         let link =
             Link { term: self.term, follows: (previous == self.inherited).then_some(self.inherited_commit) };
         let disputes = Writers(self).to_log(first.commit.version);
-        let value = match (self.steps_to_log(first.commit.version, disputes.is_some()), disputes) {
+        let value = match (self.times().steps_to_log(first.commit.version, disputes.is_some()), disputes) {
             (Some(steps), Some(disputes)) => {
                 keys::encode_followed(&logged, authors.as_ref(), &(backdated, link, steps, disputes))
             }

@@ -16,6 +16,11 @@ use crate::keys::Keys;
 /// How many keys are asked for at once.
 const STEP: RangeInclusive<usize> = 8..=1024;
 
+/// For each of some databases, whether its owner has announced a layer, and is waiting for a [step](crate::Follower::step).
+pub async fn await_followers(store: &dyn CommitStore, ids: &[DatabaseId]) -> Result<Vec<bool>, Error> {
+    Ok(store.have_keys(ids.iter().map(|id| Keys::of(*id).announcements()).collect()).await?)
+}
+
 /// The key of the first entry of each log among `ids`. It stays the same until its commits are folded.
 pub async fn first_log_entries(
     store: &dyn CommitStore,

@@ -154,17 +154,17 @@ impl History {
     pub(crate) async fn tidy_now(&self, wanted: Wanted) -> Result<(), Error> {
         let _hurry = self.maintenance.hurry();
         self.resume_window().await?;
-        self.find_room().await?;
+        self.whereabouts().find_room().await?;
         // What has expired may be all that keeps the log from being folded.
-        if self.room() < self.versions.state.read().unfolded {
+        if self.whereabouts().room() < self.versions.state.read().unfolded {
             self.rewrite_all(wanted).await?;
         }
         self.fold().await?;
-        self.checkpoint().await?;
+        self.checkpoints().checkpoint().await?;
         self.rewrite_all(wanted).await?;
-        self.find_orphans().await?;
-        self.sweep().await?;
-        self.leave_empty_cells().await
+        self.collector().find_orphans().await?;
+        self.collector().sweep().await?;
+        self.whereabouts().leave_empty_cells().await
     }
 
     async fn rewrite_all(&self, wanted: Wanted) -> Result<(), Error> {
@@ -180,11 +180,11 @@ impl History {
             tokio::time::sleep_until(grace_ends).await;
         }
         // Under load there is always a little more that has just expired.
-        let horizon = self.horizon();
+        let horizon = self.times().horizon();
         let most = MOST_REWRITES + self.manifest().layers.len();
         for _ in 0..most {
-            self.sweep().await?;
-            if !Box::pin(self.rewrite(wanted, horizon)).await? {
+            self.collector().sweep().await?;
+            if !Box::pin(self.collector().rewrite(wanted, horizon)).await? {
                 break;
             }
         }
@@ -210,12 +210,12 @@ impl History {
     }
 
     pub(crate) fn start_maintenance(self: &Arc<Self>) {
-        if self.unless_superseded().is_err() {
+        if self.checkpoints().unless_superseded().is_err() {
             return;
         }
         // The last owner may not have lived to make up for them.
         if self.manifest().layers.iter().any(|layer| layer.kind == Kind::Changes && layer.shares.fresh == 0) {
-            self.note_left_open();
+            self.merger().note_left_open();
         }
         self.start_loop(fold_loop(Pacer::new(self, &self.maintenance.fold_now)));
         self.start_loop(tidy_loop(Pacer::new(self, &self.maintenance.tidy_now)));
@@ -229,11 +229,11 @@ impl History {
     }
 
     async fn fold_and_merge(&self, may_inline: bool) -> Result<(), Error> {
-        self.find_room().await?;
-        self.require_room(1)?;
+        self.whereabouts().find_room().await?;
+        self.whereabouts().require_room(1)?;
         self.fold_or_inline(self.head().version, may_inline).await?;
         // Its cell may be full while the layers go to another, and they must not pile up there.
-        let checkpointed = self.checkpoint().await;
+        let checkpointed = self.checkpoints().checkpoint().await;
         if self.has_enough_inline() {
             self.pack_inline().await?;
         }
@@ -247,10 +247,10 @@ impl History {
         let reserved = self.maintenance.folding.lock().await;
         let manifest = self.settled().await.map(|_| self.manifest())?;
         let skip = manifest.place_after(*reserved);
-        let most_bytes = self.archive.options.small_merge_bytes().min(self.room() / 2);
+        let most_bytes = self.archive.options.small_merge_bytes().min(self.whereabouts().room() / 2);
         let Some(layers) = self.choose_merge(&manifest, skip, most_bytes) else { return Ok(false) };
         drop(manifest);
-        let _permit = self.archive.cell(self.cell()).folds.acquire().await;
+        let _permit = self.archive.cell(self.whereabouts().cell()).folds.acquire().await;
         self.merge_unless_damaged(layers, Closing::IfCheap).await.map(|()| true)
     }
 
@@ -264,7 +264,7 @@ impl History {
             manifest,
             skip.max(self.sound_from(manifest)),
             most_bytes,
-            self.horizon(),
+            self.times().horizon(),
             &self.archive.options,
         )
     }
@@ -282,7 +282,7 @@ impl History {
         closing: Closing,
     ) -> Result<(), Error> {
         let last = layers.last().map(|layer| layer.last);
-        let Err(error) = Box::pin(self.merge(layers, closing)).await else { return Ok(()) };
+        let Err(error) = Box::pin(self.merger().merge(layers, closing)).await else { return Ok(()) };
         if let Error::Damaged(_) = error {
             let mut damaged = self.maintenance.damaged.lock();
             *damaged = last.max(*damaged);
@@ -293,14 +293,21 @@ impl History {
 
 /// The loops share it, since a fold may wait for either of the others.
 fn urgency(history: &History) -> f64 {
-    if history.maintenance.is_awaited() || history.is_short_of_room() || history.passed_limit().is_some() {
+    if history.maintenance.is_awaited()
+        || history.whereabouts().is_short_of_room()
+        || history.passed_limit().is_some()
+    {
         return 1.0;
     }
     let (options, unfolded) = (&history.archive.options, history.versions.published.load().unfolded);
     let between = |value: f64, calm: f64, urgent: f64| (value - calm) / (urgent - calm);
     between(unfolded as f64 / options.fold_bytes as f64, 1.0, URGENT_MEMTABLE)
-        .max(between(history.archive.fullness(history.cell()), CROWDED, URGENT_FULLNESS))
-        .max(between(history.recovery_lag().div_duration_f64(options.fold_after), 1.0, URGENT_LAG))
+        .max(between(history.archive.fullness(history.whereabouts().cell()), CROWDED, URGENT_FULLNESS))
+        .max(between(
+            history.checkpoints().recovery_lag().div_duration_f64(options.fold_after),
+            1.0,
+            URGENT_LAG,
+        ))
 }
 
 async fn fold_loop(mut pacer: Pacer) {
@@ -315,10 +322,10 @@ async fn fold_loop(mut pacer: Pacer) {
         let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 2560.0;
         let time_limit = options.fold_after.min(history.retention() / 4).mul_f64(share);
         let due = unfolded >= options.fold_bytes
-            || (unfolded >= WORTH_FOLDING && history.archive.fullness(history.cell()) > CROWDED)
+            || (unfolded >= WORTH_FOLDING && history.archive.fullness(history.whereabouts().cell()) > CROWDED)
             || waiting_since.is_some_and(|since| since.elapsed() >= time_limit)
             // Commits may have waited under an earlier owner, or while the last fold's layers were merged.
-            || (unfolded > 0 && history.recovery_lag() >= time_limit);
+            || (unfolded > 0 && history.checkpoints().recovery_lag() >= time_limit);
         let is_quiet = unfolded == 0 && checkpointed == Some(history.manifest().sequence);
         let outcome = if due {
             // A fold that no other is likely to follow would need a pack of its own anyway.
@@ -332,9 +339,9 @@ async fn fold_loop(mut pacer: Pacer) {
             match checkpointed == Some(sequence) {
                 // What was folded before this pause has lingered long enough.
                 true => history.forget_memtable_through(history.manifest().folded.version).await,
-                false => {
-                    Box::pin(history.checkpoint_to_rest()).await.inspect(|()| checkpointed = Some(sequence))
-                }
+                false => Box::pin(history.checkpoints().checkpoint_to_rest())
+                    .await
+                    .inspect(|()| checkpointed = Some(sequence)),
             }
         };
         pacer.note("fold", outcome.map(|()| if is_quiet { IDLE_TICK } else { TICK }));
@@ -353,20 +360,22 @@ async fn tidy_loop(mut pacer: Pacer) {
             if list {
                 // A new database has no orphans.
                 if listed.is_some() || history.epoch > Epoch(1) {
-                    history.find_orphans().await?;
+                    history.collector().find_orphans().await?;
                 }
                 listed = Some(Instant::now());
             }
-            history.note_misdating().await?;
+            history.times().note_misdating().await?;
             history.resume_window().await?;
-            history.sweep().await?;
+            history.collector().sweep().await?;
             let began = Instant::now();
-            let is_due = began >= rested || history.is_short_of_room() || history.passed_limit().is_some();
-            if is_due && history.rewrite(Wanted::InBackground, history.horizon()).await? {
+            let is_due = began >= rested
+                || history.whereabouts().is_short_of_room()
+                || history.passed_limit().is_some();
+            if is_due && history.collector().rewrite(Wanted::InBackground, history.times().horizon()).await? {
                 rested = Instant::now() + (began.elapsed() * REST_AFTER_REWRITE).min(IDLE_TICK);
             }
             if busy || list {
-                history.leave_empty_cells().await?;
+                history.whereabouts().leave_empty_cells().await?;
             }
             Ok(if Instant::now() < rested || !is_due {
                 TICK
@@ -385,10 +394,10 @@ async fn prove_loop(mut pacer: Pacer) {
         let round = async {
             // Otherwise they come with each fold, and are computed here only for whoever asks sooner.
             if !history.jobs.has_workers() {
-                history.prove_through(history.head().version).await?;
+                history.proofs().prove_through(history.head().version).await?;
             }
-            if history.needs_chain() && Instant::now() >= next_start {
-                let started = Box::pin(history.start_chain()).await;
+            if history.proofs().needs_chain() && Instant::now() >= next_start {
+                let started = Box::pin(history.proofs().start_chain()).await;
                 if let Err(Error::Damaged(_)) = started {
                     next_start = Instant::now() + RESTART_INTERVAL;
                 }

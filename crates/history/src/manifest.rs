@@ -269,9 +269,9 @@ impl History {
         let mut manifest = Manifest::clone(&self.manifest());
         change(&mut manifest);
         manifest.sequence += 1;
-        manifest.believed = self.believed();
-        self.save_backdating(&mut manifest);
-        self.save_steps(&mut manifest);
+        manifest.believed = self.times().believed();
+        self.times().save_backdating(&mut manifest);
+        self.times().save_steps(&mut manifest);
         self.save_origins(&mut manifest);
         publisher.unsettled = Some(Arc::new(manifest));
         self.settle(&mut publisher).await

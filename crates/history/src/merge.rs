@@ -80,36 +80,40 @@ pub(crate) fn choose(
     runs.find(worthwhile).or_else(|| any_runs.find(frees_images)).map(<[Layer]>::to_vec)
 }
 
-impl History {
+/// Merges neighbouring layers.
+#[derive(Clone, Copy)]
+pub struct Merger<'a>(pub(crate) &'a History);
+
+impl Merger<'_> {
     /// A layer must be able to dwarf its fresh images.
-    pub(crate) fn largest_merge(&self) -> u64 {
-        let options = &self.archive.options;
-        let least = if self.wants_images() { HISTORY_PER_FULL * self.head().shape.file_size() } else { 0 };
+    pub(crate) fn largest_merge(self) -> u64 {
+        let options = &self.0.archive.options;
+        let least = if self.wants_images() { HISTORY_PER_FULL * self.0.head().shape.file_size() } else { 0 };
         options.merge_bytes.max(least)
     }
 
     /// The layers to merge so that the present is read from closed layers only, or so that a purge leaves nothing of the
     /// versions that a fork has not got.
     pub(crate) async fn choose_to_close(
-        &self,
+        self,
         manifest: &Manifest,
         most_bytes: u64,
         occasion: Occasion,
     ) -> Result<Option<Vec<Layer>>, Error> {
-        let (packs, options) = (&self.archive.packs, &self.archive.options);
+        let (packs, options) = (&self.0.archive.packs, &self.0.archive.options);
         for layer in manifest.layers.iter().filter(|_| occasion.is_purge) {
             if self.can_shed_excess(layer).await? {
                 return Ok(Some(vec![layer.clone()]));
             }
         }
-        let left_open = *self.maintenance.left_open.lock();
+        let left_open = *self.0.maintenance.left_open.lock();
         let is_calm = left_open.is_some_and(|when| options.clock.steady() >= when + CALM);
         let is_calm = is_calm && !self.puts_off_images();
-        let is_due = occasion.is_asked || is_calm && self.archive.closings.spend(0, 0, &*options.clock);
+        let is_due = occasion.is_asked || is_calm && self.0.archive.closings.spend(0, 0, &*options.clock);
         if !is_due || occasion.limit.is_some() || !self.wants_images() {
             return Ok(None);
         }
-        let layers = since_base(&manifest.layers[self.sound_from(manifest)..], manifest.folded.version);
+        let layers = since_base(&manifest.layers[self.0.sound_from(manifest)..], manifest.folded.version);
         let page_bytes = manifest.folded.shape.page_size.bytes() as u64;
         let (mut run, mut through, mut bytes) = (Vec::new(), 0, 0);
         for layer in layers {
@@ -132,25 +136,26 @@ impl History {
         }
         run.truncate(through);
         if run.is_empty() {
-            self.maintenance.left_open.lock().take_if(|when| Some(*when) == left_open);
+            self.0.maintenance.left_open.lock().take_if(|when| Some(*when) == left_open);
         } else if !occasion.is_asked {
-            self.archive.closings.spend(0, bytes, &*options.clock);
+            self.0.archive.closings.spend(0, bytes, &*options.clock);
         }
         Ok(Some(run).filter(|run| !run.is_empty()))
     }
 
     /// Whether merging a layer by itself would rid it of versions that a fork has not got.
-    pub(crate) async fn can_shed_excess(&self, layer: &Layer) -> Result<bool, Error> {
+    pub(crate) async fn can_shed_excess(self, layer: &Layer) -> Result<bool, Error> {
         let is_whole = matches!(layer.kind, Kind::Changes | Kind::Staged) && layer.cut == Cut::default();
-        Ok((is_whole || layer.kind == Kind::Full) && self.has_excess(std::slice::from_ref(layer)).await?)
+        Ok((is_whole || layer.kind == Kind::Full)
+            && self.0.collector().has_excess(std::slice::from_ref(layer)).await?)
     }
 
     /// Replaces neighbouring layers with one that says the same.
-    pub(crate) async fn merge(&self, layers: Vec<Layer>, closing: Closing) -> Result<(), Error> {
+    pub(crate) async fn merge(self, layers: Vec<Layer>, closing: Closing) -> Result<(), Error> {
         let images = self.images_for_merge(&layers, closing).await?;
         let is_optional = closing == Closing::IfCheap && !matches!(images, Images::None);
-        let write = |images| self.versions.write_merged(LayerWriter::new(self), &layers, images);
-        let merged = if let Some(delegator) = Delegator::of(self)
+        let write = |images| self.0.versions.write_merged(LayerWriter::new(self.0), &layers, images);
+        let merged = if let Some(delegator) = Delegator::of(self.0)
             && let Some(merged) = delegator.merge(&layers, images.clone()).await
         {
             merged
@@ -161,61 +166,62 @@ impl History {
                 merged => merged?,
             }
         };
-        self.announce(&merged).await;
-        self.publish(|manifest| drop(manifest.layers.splice(manifest.place_of(&layers), [merged]))).await
+        self.0.announce(&merged).await;
+        self.0.publish(|manifest| drop(manifest.layers.splice(manifest.place_of(&layers), [merged]))).await
     }
 
-    async fn images_for_merge(&self, layers: &[Layer], closing: Closing) -> Result<Images, Error> {
-        if !(self.archive.options.may_reshape)() {
+    async fn images_for_merge(self, layers: &[Layer], closing: Closing) -> Result<Images, Error> {
+        if !(self.0.archive.options.may_reshape)() {
             return Ok(Images::None);
         }
-        let (manifest, bytes) = (self.manifest(), layers.iter().map(|it| it.bytes).sum::<u64>());
+        let (manifest, bytes) = (self.0.manifest(), layers.iter().map(|it| it.bytes).sum::<u64>());
         let older = since_base(&manifest.layers[..manifest.place_of(layers).start], Version(u64::MAX));
         let history: u64 =
             older.iter().map(|it| it.bytes.saturating_sub(it.flat_bytes() + it.shares.fresh)).sum();
         if bytes > self.largest_merge() / FAN_IN.start as u64
             && older.len() >= FAN_IN.start
             && let Some(before) = older.last().filter(|it| it.last < layers[0].first)
-            && let Some(before) = self.versions.commit_up_to(before.last).await?
-            && before.shape.file_size() <= (history / HISTORY_PER_FULL).min(self.room() / 2)
+            && let Some(before) = self.0.versions.commit_up_to(before.last).await?
+            && before.shape.file_size() <= (history / HISTORY_PER_FULL).min(self.0.whereabouts().room() / 2)
         {
-            return Ok(Images::Carried(self.versions.used_above(0, &before).await?, before.version));
+            return Ok(Images::Carried(self.0.versions.used_above(0, &before).await?, before.version));
         }
-        let (open, last) = (open_pages(&self.archive.packs, layers).await?, layers[layers.len() - 1].last);
+        let (open, last) = (open_pages(&self.0.archive.packs, layers).await?, layers[layers.len() - 1].last);
         let cost = open.len() * manifest.folded.shape.page_size.bytes() as u64;
         let is_closed = closing == Closing::Always || cost <= bytes / 2 || self.affords_images(cost);
         Ok(if is_closed { Images::Fresh(open, last) } else { Images::None })
     }
 
     /// A tiny database is read once and then stays in memory, so fresh images would only multiply its size.
-    fn wants_images(&self) -> bool {
-        let options = &self.archive.options;
-        self.head().shape.file_size() >= options.few_bytes() && (options.may_reshape)()
+    fn wants_images(self) -> bool {
+        let options = &self.0.archive.options;
+        self.0.head().shape.file_size() >= options.few_bytes() && (options.may_reshape)()
     }
 
     /// Fresh images spare no request while every pack is on the server's disk. They are many times the size of their deltas,
     /// and so bring on collection that much sooner.
-    fn puts_off_images(&self) -> bool {
-        let disk = self.archive.options.disk.as_ref();
-        self.retention() < SHORT_WINDOW && disk.is_some_and(|disk| disk.keeps_whole(self.usage().pack_bytes))
+    fn puts_off_images(self) -> bool {
+        let disk = self.0.archive.options.disk.as_ref();
+        self.0.retention() < SHORT_WINDOW
+            && disk.is_some_and(|disk| disk.keeps_whole(self.0.usage().pack_bytes))
     }
 
     /// Whether this many bytes of fresh images may be written now. If not, they are made up for later.
-    pub(crate) fn affords_images(&self, bytes: u64) -> bool {
-        let options = &self.archive.options;
+    pub(crate) fn affords_images(self, bytes: u64) -> bool {
+        let options = &self.0.archive.options;
         let is_granted = self.wants_images()
             && !self.puts_off_images()
-            && self.passed_limit().is_none()
-            && bytes <= self.room() / 4
-            && self.archive.images.spend(bytes, bytes, &*options.clock);
+            && self.0.passed_limit().is_none()
+            && bytes <= self.0.whereabouts().room() / 4
+            && self.0.archive.images.spend(bytes, bytes, &*options.clock);
         if !is_granted {
             self.note_left_open();
         }
         is_granted
     }
 
-    pub(crate) fn note_left_open(&self) {
-        *self.maintenance.left_open.lock() = Some(self.archive.options.clock.steady());
+    pub(crate) fn note_left_open(self) {
+        *self.0.maintenance.left_open.lock() = Some(self.0.archive.options.clock.steady());
     }
 }
 

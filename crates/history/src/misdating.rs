@@ -6,10 +6,11 @@
 use pagefold_format::{Timestamp, words};
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
+use crate::Times;
 use crate::clock::{SKEW, after};
 use crate::time::SMALL_STEP;
 use crate::witness::Writers;
-use crate::{Error, History};
 
 /// Says that between these two times, the commits' dates may not be those at which they were made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,37 +92,37 @@ impl Shift {
     }
 }
 
-impl History {
+impl Times<'_> {
     /// Has the manifest say what is in doubt. That includes a newest commit which is dated after the present, since nothing
     /// would show it once that date has come.
-    pub(crate) async fn note_misdating(&self) -> Result<(), Error> {
-        let head = self.head().time;
-        if let Some(date) = self.archive.trusted_clock().possible_date() {
+    pub(crate) async fn note_misdating(self) -> Result<(), Error> {
+        let head = self.0.head().time;
+        if let Some(date) = self.0.archive.trusted_clock().possible_date() {
             // Time that has been counted has come, so a date that is merely behind puts nothing in doubt.
             let now = date.max(self.believed().time());
             // A mirror's own clock has dated nothing.
-            let margin = if self.mirrored_through().is_some() { SMALL_STEP } else { SKEW };
+            let margin = if self.0.mirroring().mirrored_through().is_some() { SMALL_STEP } else { SKEW };
             if head > after(now, margin) && !(Misdated { after: now, until: head }).is_within(&self.doubts())
             {
-                let last_sound = self.versions.last_commit(|_, at| at <= now).await?.unwrap_or_default();
+                let last_sound = self.0.versions.last_commit(|_, at| at <= now).await?.unwrap_or_default();
                 self.note_dragged(last_sound.time, head);
             }
         }
-        if self.has_unsaved_doubts() || Writers(self).are_unsaved() {
-            self.publish(|_| ()).await?;
+        if self.has_unsaved_doubts() || Writers(self.0).are_unsaved() {
+            self.0.publish(|_| ()).await?;
         }
         Ok(())
     }
 
     /// Fails unless the last commit that is dated up to `time`, which is `dated` so, was the newest then.
-    pub(crate) async fn unless_misdated(&self, time: Timestamp, dated: Timestamp) -> Result<(), Error> {
+    pub(crate) async fn unless_misdated(self, time: Timestamp, dated: Timestamp) -> Result<(), Error> {
         self.note_misdating().await?;
         // A commit's own date, as `PRAGMA pagefold_time` gives it, still names that commit.
         if dated == time {
             return Ok(());
         }
         // First, so that a verdict in between is not missed.
-        let (now, steps) = (self.archive.trusted_clock().read(), self.own_steps());
+        let (now, steps) = (self.0.archive.trusted_clock().read(), self.own_steps());
         if steps.awaits_verdict(time, &now) {
             let why =
                 "this server's date has just stepped, and the other machines may overrule it; try again";
@@ -129,7 +130,7 @@ impl History {
         }
         let shifted = steps.shifts().filter(|it| it.bars(time, dated)).map(|it| it.times);
         let Some(misdated) = self.doubts().into_iter().chain(shifted).find(|it| it.has(time)) else {
-            return Writers(self).unless_disputed(time);
+            return Writers(self.0).unless_disputed(time);
         };
         let [time, after, until] = [time, misdated.after, misdated.until].map(words::time);
         Err(Error::OutOfRange(format!(

@@ -9,6 +9,7 @@
 use pagefold_format::{PageNo, PageSet, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Collector;
 use crate::layer::{CommitBlock, Kind, Layer, LayerWriter, Packs, Scan};
 use crate::manifest::Manifest;
 use crate::record::{CommitMetadata, Runs};
@@ -131,56 +132,56 @@ impl PinnedWriter {
     }
 }
 
-impl History {
+impl Collector<'_> {
     /// What the manifest must say of these versions once its GC horizon is `horizon`, apart from the pages yet to be kept.
     pub(crate) async fn describe_pinned(
-        &self,
+        self,
         versions: &[Version],
         horizon: Version,
     ) -> Result<Pinned, Error> {
         if versions.is_empty() {
             return Ok(Pinned::default());
         }
-        let (mut writer, mut commits) = (LayerWriter::new(self), Vec::new());
+        let (mut writer, mut commits) = (LayerWriter::new(self.0), Vec::new());
         for &version in versions {
             let (commit, changed) =
-                (self.versions.commit(version).await?, self.versions.changed(version, horizon).await?);
-            let changed: PageSet = changed.ok_or_else(|| self.versions.no_such_version(version))?;
+                (self.0.versions.commit(version).await?, self.0.versions.changed(version, horizon).await?);
+            let changed: PageSet = changed.ok_or_else(|| self.0.versions.no_such_version(version))?;
             let metadata =
                 CommitMetadata { commit, touched: Runs::of(&changed), ..CommitMetadata::default() };
-            writer.push_lone_commit(&*self.versions.free_pages(version).await?, metadata).await?;
+            writer.push_lone_commit(&*self.0.versions.free_pages(version).await?, metadata).await?;
             commits.push(commit);
         }
         let (index, _) = writer.finish(Kind::Pinned).await?;
-        Ok(Pinned { commits, index: Some(index), pages: self.manifest().pinned.pages.clone() })
+        Ok(Pinned { commits, index: Some(index), pages: self.0.manifest().pinned.pages.clone() })
     }
 
     /// Lets go of what readers have left, and merges the rest if that is worthwhile. A `thorough` call leaves nothing that
     /// no pin needs. The caller keeps collection from running.
-    pub(crate) async fn tidy_pinned(&self, is_thorough: bool) -> Result<(), Error> {
-        let manifest = self.settled().await.map(|_| self.manifest())?;
+    pub(crate) async fn tidy_pinned(self, is_thorough: bool) -> Result<(), Error> {
+        let manifest = self.0.settled().await.map(|_| self.0.manifest())?;
         let (mut pinned, horizon, before) =
             (manifest.pinned.clone(), manifest.gc_horizon, manifest.pinned.commits.len());
         drop(manifest);
-        let open = self.versions.pins.only_open_before(horizon.version);
+        let open = self.0.versions.pins.only_open_before(horizon.version);
         pinned.commits.retain(|commit| open.contains(&commit.version));
         let has_shrunk = pinned.commits.len() < before && (is_thorough || pinned.commits.len() <= before / 2);
         if !has_shrunk && pinned.pages.len() <= MOST_LAYERS {
             return Ok(());
         }
-        let Some(mut writer) = PinnedWriter::new(self, &pinned) else {
-            return self.publish(|manifest| manifest.pinned = Pinned::default()).await;
+        let Some(mut writer) = PinnedWriter::new(self.0, &pinned) else {
+            return self.0.publish(|manifest| manifest.pinned = Pinned::default()).await;
         };
-        if !is_thorough && self.room() < pinned.pages.iter().map(|layer| layer.bytes).sum() {
+        if !is_thorough && self.0.whereabouts().room() < pinned.pages.iter().map(|layer| layer.bytes).sum() {
             return Ok(());
         }
-        let mut scan = Scan::new(&self.archive.packs, &pinned.pages);
+        let mut scan = Scan::new(&self.0.archive.packs, &pinned.pages);
         while let Some(((page, written), image)) = scan.next().await?
             && let Some(((_, replaced), _)) = scan.next().await?
         {
             writer.keep(page, &[(written, image)], replaced).await?;
         }
         pinned.pages = Vec::from_iter(writer.finish(&horizon).await?);
-        self.publish(|manifest| manifest.pinned = pinned).await
+        self.0.publish(|manifest| manifest.pinned = pinned).await
     }
 }

@@ -50,8 +50,13 @@ impl Anchor {
         Self { digest, content: Content::Due }
     }
 
-    pub fn is_known(&self) -> bool {
-        matches!(self.content, Content::Known(_))
+    /// How much must be read before the next commit is hashed, if this is of a file of that size. `None` if the hash is lost.
+    pub fn bytes_to_read(&self, file_size: u64) -> Option<u64> {
+        match self.content {
+            Content::Known(_) => Some(0),
+            Content::Due => Some(file_size),
+            Content::Lost => None,
+        }
     }
 
     /// Gives the commits after the version that this is of their digests, and returns the anchor at the `last`.
@@ -167,26 +172,30 @@ impl State {
     }
 }
 
-impl History {
+/// The chain of a database's digests.
+#[derive(Clone, Copy)]
+pub struct Proofs<'a>(pub(crate) &'a History);
+
+impl Proofs<'_> {
     /// Gives the commits up to `version` their digests, if the chain has been started.
-    pub async fn prove(&self, version: Version) -> Result<(), Error> {
-        let _hurry = self.maintenance.hurry();
+    pub async fn prove(self, version: Version) -> Result<(), Error> {
+        let _hurry = self.0.maintenance.hurry();
         self.prove_through(version).await
     }
 
-    pub(crate) async fn prove_through(&self, version: Version) -> Result<(), Error> {
+    pub(crate) async fn prove_through(self, version: Version) -> Result<(), Error> {
         self.start_chain_if_small().await?;
-        match &mut *self.prover.lock().await {
-            Some(prover) => self.advance(prover, version.min(self.head().version)).await,
+        match &mut *self.0.prover.lock().await {
+            Some(prover) => self.advance(prover, version.min(self.0.head().version)).await,
             None => Ok(()),
         }
     }
 
     /// The anchor at the end of the oldest segment that is not folded.
-    pub(crate) async fn anchor_for_fold(&self, last: Version) -> Result<Option<Anchor>, Error> {
-        let mut prover = self.prover.lock().await;
+    pub(crate) async fn anchor_for_fold(self, last: Version) -> Result<Option<Anchor>, Error> {
+        let mut prover = self.0.prover.lock().await;
         // The write that started the chain may have been settled by someone other than its maker.
-        *prover = prover.take().or_else(|| Prover::after(&self.manifest()));
+        *prover = prover.take().or_else(|| Prover::after(&self.0.manifest()));
         let Some(prover) = &mut *prover else { return Ok(None) };
         self.advance(prover, last).await?;
         prover.passed.retain(|(version, _)| *version >= last);
@@ -196,13 +205,13 @@ impl History {
 
     /// Takes the digests that a relay has computed for the oldest segment that is not folded, between two anchors.
     pub(crate) async fn adopt_digests(
-        &self,
+        self,
         segment: &Segment,
         start: &Anchor,
         contents: Vec<Digest>,
         end: &Anchor,
     ) {
-        let mut prover = self.prover.lock().await;
+        let mut prover = self.0.prover.lock().await;
         let mut digest = start.digest;
         for (metadata, content) in segment.commits.iter().zip(contents) {
             let proof = Proof { previous: digest, content };
@@ -220,13 +229,13 @@ impl History {
     }
 
     /// The anchor at a pinned version that has been folded. Little is read, whatever the database's size.
-    pub(crate) async fn anchor_for_fork(&self, commit: &Commit) -> Result<Option<Anchor>, Error> {
-        let Some(digest) = self.versions.summary(commit.version).await?.digest() else { return Ok(None) };
-        let Manifest { anchor, folded, .. } = Manifest::clone(&self.manifest());
+    pub(crate) async fn anchor_for_fork(self, commit: &Commit) -> Result<Option<Anchor>, Error> {
+        let Some(digest) = self.0.versions.summary(commit.version).await?.digest() else { return Ok(None) };
+        let Manifest { anchor, folded, .. } = Manifest::clone(&self.0.manifest());
         if let Some(Anchor { content: Content::Known(mut content), .. }) = anchor
-            && let Some(changed) = self.versions.changed(commit.version, folded.version).await?
+            && let Some(changed) = self.0.versions.changed(commit.version, folded.version).await?
             && changed.len() * commit.shape.page_size.bytes() as u64 <= SMALL_BYTES
-            && self.versions.rehash(&mut content, &changed, &folded, commit).await.is_ok()
+            && self.0.versions.rehash(&mut content, &changed, &folded, commit).await.is_ok()
         {
             return Ok(Some(Anchor { digest, content: Content::Known(content) }));
         }
@@ -234,22 +243,22 @@ impl History {
     }
 
     /// Whether [`start_chain`](Self::start_chain) has work to do.
-    pub(crate) fn needs_chain(&self) -> bool {
-        match &self.manifest().anchor {
+    pub(crate) fn needs_chain(self) -> bool {
+        match &self.0.manifest().anchor {
             Some(anchor) => matches!(anchor.content, Content::Lost),
-            None => (self.archive.options.may_prove)(),
+            None => (self.0.archive.options.may_prove)(),
         }
     }
 
     /// Starts the chain of a small database from an earlier release, so that its next commit has digests.
-    pub(crate) async fn start_chain_if_small(&self) -> Result<(), Error> {
+    pub(crate) async fn start_chain_if_small(self) -> Result<(), Error> {
         let is_due = || {
-            let manifest = self.manifest();
+            let manifest = self.0.manifest();
             manifest.anchor.is_none() && manifest.folded.shape.file_size() <= SMALL_BYTES
         };
         if is_due() && self.needs_chain() {
-            let _folding = self.maintenance.folding.lock().await;
-            drop(self.settled().await?);
+            let _folding = self.0.maintenance.folding.lock().await;
+            drop(self.0.settled().await?);
             if is_due() {
                 Box::pin(self.set_anchor(Content::Due)).await?;
             }
@@ -259,42 +268,42 @@ impl History {
 
     /// Reads the whole database, and starts the chain or takes it up again. Folds go on meanwhile, and wait only
     /// while the pages of the last few are read.
-    pub(crate) async fn start_chain(&self) -> Result<(), Error> {
-        let _permit = self.archive.cell(self.cell()).scans.acquire().await;
-        let mut at = self.manifest().folded;
-        let _pin = self.versions.pin(at.version)?;
-        let mut content = self.versions.hash_whole(&at).await?;
+    pub(crate) async fn start_chain(self) -> Result<(), Error> {
+        let _permit = self.0.archive.cell(self.0.whereabouts().cell()).scans.acquire().await;
+        let mut at = self.0.manifest().folded;
+        let _pin = self.0.versions.pin(at.version)?;
+        let mut content = self.0.versions.hash_whole(&at).await?;
         self.catch_up(&mut content, &mut at).await?;
-        let _folding = self.maintenance.folding.lock().await;
-        drop(self.settled().await?);
+        let _folding = self.0.maintenance.folding.lock().await;
+        drop(self.0.settled().await?);
         self.catch_up(&mut content, &mut at).await?;
         if self.needs_chain() { self.set_anchor(Content::Known(content)).await } else { Ok(()) }
     }
 
-    async fn catch_up(&self, content: &mut ContentHash, at: &mut Commit) -> Result<(), Error> {
-        let folded = self.manifest().folded;
-        let changed = self.versions.changed(at.version, folded.version).await?;
-        let changed = changed.ok_or_else(|| self.versions.no_such_version(at.version))?;
-        self.versions.rehash(content, &changed, &std::mem::replace(at, folded), &folded).await
+    async fn catch_up(self, content: &mut ContentHash, at: &mut Commit) -> Result<(), Error> {
+        let folded = self.0.manifest().folded;
+        let changed = self.0.versions.changed(at.version, folded.version).await?;
+        let changed = changed.ok_or_else(|| self.0.versions.no_such_version(at.version))?;
+        self.0.versions.rehash(content, &changed, &std::mem::replace(at, folded), &folded).await
     }
 
     /// The caller keeps fold from running. No digest is shown before its anchor is durable, or the next owner
     /// might start the chain elsewhere.
-    async fn set_anchor(&self, content: Content) -> Result<(), Error> {
-        let mut prover = self.prover.lock().await;
-        let digest = self.manifest().anchor.as_ref().map_or(ORIGIN, |anchor| anchor.digest);
+    async fn set_anchor(self, content: Content) -> Result<(), Error> {
+        let mut prover = self.0.prover.lock().await;
+        let digest = self.0.manifest().anchor.as_ref().map_or(ORIGIN, |anchor| anchor.digest);
         *prover = None;
-        self.publish(|manifest| manifest.anchor = Some(Anchor { digest, content })).await?;
-        *prover = Prover::after(&self.manifest());
+        self.0.publish(|manifest| manifest.anchor = Some(Anchor { digest, content })).await?;
+        *prover = Prover::after(&self.0.manifest());
         Ok(())
     }
 
-    async fn advance(&self, prover: &mut Prover, to: Version) -> Result<(), Error> {
+    async fn advance(self, prover: &mut Prover, to: Version) -> Result<(), Error> {
         loop {
-            match prover.advance(&self.versions, to).await {
+            match prover.advance(&self.0.versions, to).await {
                 // Fold must go on, or the damage would stop every commit.
                 Err(error @ Error::Damaged(_)) => {
-                    tracing::error!(database = %self.id, %error, "commits get no digests until the damage is gone");
+                    tracing::error!(database = %self.0.id, %error, "commits get no digests until the damage is gone");
                     prover.lose_content();
                 }
                 outcome => return outcome,

@@ -20,7 +20,7 @@ pub const MOST_LISTED_FREE: usize = 96 << 10;
 pub struct Commit {
     /// The version that it made.
     pub version: Version,
-    /// From [`crate::History::stamp`].
+    /// From [`crate::Times::stamp`].
     pub time: Timestamp,
     /// What its client can ask for it by.
     pub id: CommitId,
@@ -85,7 +85,7 @@ pub struct Summary {
     pub pages: u32,
     /// Who made it.
     pub author: Author,
-    /// Its digests, if they have been computed. See [`crate::History::prove`].
+    /// Its digests, if they have been computed. See [`crate::Proofs::prove`].
     pub proof: Option<Proof>,
 }
 

@@ -181,9 +181,19 @@ impl Replayed {
             tokio::spawn(offload(move || drop(forgotten)));
             return Ok(());
         }
-        let (layer_refs, new) = read_manifest(archive, &stored).await?;
-        log::replay(store, keys, &layer_refs, &new, head.version, Log::Live).await?;
-        // Otherwise a later fold has trimmed the log, and its manifest is on its way.
+        let read_again = async {
+            let (layer_refs, new) = read_manifest(archive, &stored).await?;
+            log::replay(store, keys, &layer_refs, &new, head.version, Log::Live).await?;
+            Ok((layer_refs, new))
+        };
+        let (layer_refs, new) = match read_again.await {
+            // A later manifest has let go of what is missing, and is on its way.
+            Err(Error::Damaged(_)) if store.get(keys.manifest.clone()).await?.as_ref() != Some(&stored) => {
+                return Ok(());
+            }
+            outcome => outcome?,
+        };
+        // Otherwise a later fold has trimmed the whole log.
         if new.head() == head {
             new.state.write().cache_generation = self.versions.published.load().cache_generation;
             self.versions.replace_with(new);

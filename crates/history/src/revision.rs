@@ -127,7 +127,7 @@ impl Chain {
         let mut chain = 0;
         for (version, revision) in self.0.iter().rev() {
             if let Revision::Delta(delta) = revision {
-                stored = Stored { written: *version, page: delta.apply(&stored.page)? };
+                stored = Stored { written: *version, page: delta.apply_to_own(stored.page)? };
                 visit(&stored);
                 chain += revision.weight();
             }

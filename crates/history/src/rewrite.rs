@@ -3,12 +3,13 @@
 use pagefold_format::{Epoch, Timestamp, Version};
 use tokio::time::Instant;
 
+use crate::Collector;
+use crate::Error;
 use crate::clock::micros;
 use crate::collect::{Occasion, Plan};
 use crate::layer::{Layer, LayerId};
 use crate::manifest::Manifest;
 use crate::merge::Closing;
-use crate::{Error, History};
 
 /// While nothing else changes, a database is judged this many times in a window.
 const JUDGEMENTS_PER_WINDOW: u64 = 32;
@@ -41,28 +42,28 @@ enum Rewrite {
     Merge(Vec<Layer>, Closing),
 }
 
-impl History {
+impl Collector<'_> {
     /// Collects, moves a layer or merges, if any is due. Says whether one was. Nothing after `horizon` counts as expired.
-    pub(crate) async fn rewrite(&self, wanted: Wanted, horizon: Timestamp) -> Result<bool, Error> {
-        let mut judged = self.maintenance.rewriting.lock().await;
-        let is_in_grace = Instant::now() < *self.maintenance.grace_ends.lock();
+    pub(crate) async fn rewrite(self, wanted: Wanted, horizon: Timestamp) -> Result<bool, Error> {
+        let mut judged = self.0.maintenance.rewriting.lock().await;
+        let is_in_grace = Instant::now() < *self.0.maintenance.grace_ends.lock();
         if !is_in_grace {
             Box::pin(self.tidy_pinned(wanted == Wanted::ToPurge)).await?;
         }
-        let (room, excess) = (self.room(), self.copied_excess().await?);
+        let (room, excess) = (self.0.whereabouts().room(), self.copied_excess().await?);
         let occasion = Occasion {
-            horizon: if is_in_grace { Timestamp(0) } else { self.horizon().min(horizon) },
-            spared: self.versions.pins.highest_horizon(true),
-            pinned: self.versions.pins.highest_horizon(false),
-            limit: self.passed_limit(),
-            is_full: self.is_short_of_room(),
+            horizon: if is_in_grace { Timestamp(0) } else { self.0.times().horizon().min(horizon) },
+            spared: self.0.versions.pins.highest_horizon(true),
+            pinned: self.0.versions.pins.highest_horizon(false),
+            limit: self.0.passed_limit(),
+            is_full: self.0.whereabouts().is_short_of_room(),
             is_asked: wanted != Wanted::InBackground,
             is_purge: wanted == Wanted::ToPurge,
-            is_moving: excess.is_some() || self.choose_to_move(&self.manifest()).is_some(),
+            is_moving: excess.is_some() || self.0.whereabouts().choose_to_move(&self.0.manifest()).is_some(),
         };
-        let mut reserved = self.maintenance.folding.lock().await;
+        let mut reserved = self.0.maintenance.folding.lock().await;
         *reserved = None;
-        let manifest = self.settled().await.map(|_| self.manifest())?;
+        let manifest = self.0.settled().await.map(|_| self.0.manifest())?;
         let expired = manifest
             .layers
             .iter()
@@ -72,7 +73,7 @@ impl History {
         let mut plan = None;
         if occasion.is_purge || judged.damaged != expired && (occasion.is_asked || judged.needless != outline)
         {
-            plan = self.versions.reread(|| Box::pin(self.plan(&manifest, occasion))).await.inspect_err(
+            plan = self.0.versions.reread(|| Box::pin(self.plan(&manifest, occasion))).await.inspect_err(
                 |error| {
                     if let Error::Damaged(_) = error {
                         judged.damaged = expired;
@@ -81,27 +82,30 @@ impl History {
             )?;
             judged.needless = outline.filter(|_| plan.is_none());
         }
-        let most_bytes = self.largest_merge().min(room / 2);
-        let share = (self.usage().pack_bytes / MERGES_PER_HISTORY).max(LEAST_SHARE);
+        let most_bytes = self.0.merger().largest_merge().min(room / 2);
+        let share = (self.0.usage().pack_bytes / MERGES_PER_HISTORY).max(LEAST_SHARE);
         let rewrite = if let Some(plan) = plan {
             Rewrite::Collect(plan)
-        } else if let Some(layer) =
-            self.choose_to_move(&manifest).filter(|it| occasion.is_asked || judged.unmovable != Some(it.id))
+        } else if let Some(layer) = self
+            .0
+            .whereabouts()
+            .choose_to_move(&manifest)
+            .filter(|it| occasion.is_asked || judged.unmovable != Some(it.id))
         {
             // No purge of a fork's parent would find a copy of its later versions.
-            match self.can_shed_excess(&layer).await {
+            match self.0.merger().can_shed_excess(&layer).await {
                 Ok(true) if !manifest.is_damaged(&layer) => Rewrite::Merge(vec![layer], Closing::IfCheap),
                 Ok(_) | Err(Error::Damaged(_)) => Rewrite::Move(layer),
                 Err(error) => return Err(error),
             }
         } else if let Some(layer) =
             manifest.layers.iter().find(|it| Some(it.id) == excess && it.bytes <= room / 2)
-            && self.can_shed_excess(layer).await?
+            && self.0.merger().can_shed_excess(layer).await?
         {
             Rewrite::Merge(vec![layer.clone()], Closing::IfCheap)
-        } else if let Some(layers) = self.choose_merge(&manifest, 0, most_bytes.min(share)) {
+        } else if let Some(layers) = self.0.choose_merge(&manifest, 0, most_bytes.min(share)) {
             Rewrite::Merge(layers, Closing::IfCheap)
-        } else if let Some(layers) = self.choose_to_close(&manifest, most_bytes, occasion).await? {
+        } else if let Some(layers) = self.0.merger().choose_to_close(&manifest, most_bytes, occasion).await? {
             Rewrite::Merge(layers, Closing::Always)
         } else {
             return Ok(false);
@@ -113,23 +117,23 @@ impl History {
         };
         drop((reserved, manifest));
 
-        let _permit = self.archive.cell(self.cell()).rewrites.acquire().await;
+        let _permit = self.0.archive.cell(self.0.whereabouts().cell()).rewrites.acquire().await;
         match rewrite {
             Rewrite::Move(layer) => {
-                let (id, moved) = (layer.id, Box::pin(self.move_layer(layer)).await);
+                let (id, moved) = (layer.id, Box::pin(self.0.whereabouts().move_layer(layer)).await);
                 if let Err(error) = moved {
                     judged.unmovable = Some(id).filter(|_| matches!(error, Error::Damaged(_)));
-                    return Err(self.versions.unless_deposed(error).await);
+                    return Err(self.0.versions.unless_deposed(error).await);
                 }
             }
-            Rewrite::Merge(layers, closing) => self.merge_unless_damaged(layers, closing).await?,
+            Rewrite::Merge(layers, closing) => self.0.merge_unless_damaged(layers, closing).await?,
             Rewrite::Collect(plan) => {
                 if let Err(error) = Box::pin(self.collect(plan)).await {
                     // Trying again before more has expired would only read the same packs.
                     if let Error::Damaged(_) = error {
                         judged.damaged = expired;
                     }
-                    return Err(self.versions.unless_deposed(error).await);
+                    return Err(self.0.versions.unless_deposed(error).await);
                 }
             }
         }
@@ -137,12 +141,12 @@ impl History {
     }
 
     /// A layer that came from another region with later versions of this fork's parent, whose purge would not find those.
-    async fn copied_excess(&self) -> Result<Option<LayerId>, Error> {
-        let manifest = self.manifest();
+    async fn copied_excess(self) -> Result<Option<LayerId>, Error> {
+        let manifest = self.0.manifest();
         let is_copy = |it: &&Layer| {
-            manifest.extras.mirror.is_some() && (it.id.home, it.id.epoch) == (self.id, Epoch(0))
+            manifest.extras.mirror.is_some() && (it.id.home, it.id.epoch) == (self.0.id, Epoch(0))
         };
-        let ends_at_fork = |it: &&Layer| self.origins().iter().any(|origin| origin.last == it.last);
+        let ends_at_fork = |it: &&Layer| self.0.origins().iter().any(|origin| origin.last == it.last);
         for layer in
             manifest.layers.iter().filter(is_copy).filter(ends_at_fork).filter(|it| !manifest.is_damaged(it))
         {

@@ -14,7 +14,7 @@ use crate::{Archive, Commit, Error, History, Pin};
 pub struct Staging {
     history: Arc<History>,
     base: Commit,
-    _pin: Pin,
+    pin: Pin,
     page_size: PageSize,
     writer: LayerWriter,
     last: PageNo,
@@ -23,6 +23,8 @@ pub struct Staging {
     is_altered: bool,
     keeps_deltas: bool,
     new_pages: Option<NewPages>,
+    /// The pages of a staging that only frees. They are out of the hashes already, but are written only at the end.
+    frees: PageSet,
 }
 
 /// What lets pages be discarded again from a staging that replaces none.
@@ -47,18 +49,18 @@ pub struct Staged {
 impl History {
     /// Starts a large commit on top of `base`. It may be logged only if none of its pages has changed since.
     pub async fn stage(self: &Arc<Self>, base: Version, page_size: PageSize) -> Result<Staging, Error> {
-        let _pin = self.versions.pin(base)?;
+        let pin = self.versions.pin(base)?;
         let base = self.versions.commit(base).await?;
         // A new page size replaces every page, so there is no need to read them.
         let checksum_change =
             if page_size == base.shape.page_size { Checksum::default() } else { base.checksum };
-        self.find_room().await?;
-        self.require_room(1)?;
+        self.whereabouts().find_room().await?;
+        self.whereabouts().require_room(1)?;
         let writer = LayerWriter::new(self);
         Ok(Staging {
             history: self.clone(),
             base,
-            _pin,
+            pin,
             page_size,
             writer,
             last: PageNo(0),
@@ -67,6 +69,7 @@ impl History {
             is_altered: false,
             keeps_deltas: false,
             new_pages: None,
+            frees: PageSet::new(),
         })
     }
 }
@@ -102,6 +105,7 @@ impl Staging {
     pub async fn push(&mut self, pages: Vec<(PageNo, Option<Page>)>) -> Result<(), Error> {
         for (page, content) in &pages {
             if *page <= self.last
+                || !self.frees.is_empty()
                 || content.as_ref().is_some_and(|content| content.len() != self.page_size.bytes())
             {
                 return Err(Error::Invalid(format!(
@@ -133,8 +137,35 @@ impl Staging {
         Ok(())
     }
 
+    /// Has it free these pages and do nothing else, on top of a `base` that may be later than before. Only those are read that
+    /// have come, gone or changed since the last call. The new ones may have `most_bytes`.
+    pub async fn free_only(&mut self, pages: PageSet, base: Version, most_bytes: usize) -> Result<(), Error> {
+        let versions = &self.history.versions;
+        let (pin, later) = (versions.pin(base)?, versions.commit(base).await?);
+        let is_sound = self.last == PageNo(0)
+            && self.new_pages.is_none()
+            && base >= self.base.version
+            && [self.base, later].iter().all(|it| it.shape.page_size == self.page_size)
+            && pages.range_cardinality(1..=later.shape.page_count.max(1)) == pages.len()
+            && pages.difference_len(&self.frees) <= (most_bytes / self.page_size.bytes()) as u64;
+        let changed = if is_sound { versions.changed(self.base.version, base).await? } else { None };
+        let same =
+            (&self.frees & &pages) - changed.ok_or(Error::Invalid("those pages can't be freed".into()))?;
+        let kept = self.take_out((&self.frees - &same).into_iter()).await?;
+        self.content_change.add(&kept);
+        (self.base, self.pin) = (later, pin);
+        let freed = self.take_out((&pages - same).into_iter()).await?;
+        self.content_change.remove(&freed);
+        self.frees = pages;
+        Ok(())
+    }
+
     /// Makes the pages durable. `page_count` is the database's length after the commit.
     pub async fn finish(mut self, page_count: u32) -> Result<Staged, Error> {
+        for page in self.frees.iter().map(PageNo) {
+            self.writer.push((page, Version(0)), &Revision::Free).await?;
+            self.last = page;
+        }
         if self.last.0 > page_count {
             return Err(Error::Invalid(format!("staged page {} is past the database's end", self.last)));
         }
@@ -161,6 +192,7 @@ impl Staging {
         }
     }
 
+    /// Takes some of the base's pages out of the checksum, or puts them back, and returns their hash.
     async fn take_out(&mut self, pages: impl Iterator<Item = u32>) -> Result<ContentHash, Error> {
         let (checksum, content) =
             self.history.versions.hash(&self.history.archive.packs, pages, &self.base).await?;

@@ -14,13 +14,14 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Locator, Version};
 use pagefold_store::{CommitStore, Guard, Op, PackStore, Write};
 
+use crate::Collector;
 use crate::cells::OtherCells;
 use crate::checkpoint::Checkpointer;
 use crate::keys::{self, Fence, Keys, only};
 use crate::layer::{GUESTS, LayerId, folder_of};
 use crate::layer_refs::PackNumbers;
 use crate::manifest::Manifest;
-use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History, Presence};
+use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, Presence};
 
 const PARALLEL_DELETES: usize = 8;
 /// More forks of one database than this would make its sweep wrong, so it stops instead.
@@ -28,52 +29,52 @@ pub(crate) const MOST_FORK_REFS: usize = 100_000;
 /// How long a cell that a database has left is waited for.
 const LEFT_CELL_ANSWERS_WITHIN: Duration = Duration::from_secs(3);
 
-impl History {
+impl Collector<'_> {
     /// Looks in the stores for what earlier owners left behind, and marks it for the sweep.
-    pub(crate) async fn find_orphans(&self) -> Result<(), Error> {
+    pub(crate) async fn find_orphans(self) -> Result<(), Error> {
         // A later epoch's packs are a successor's, which this owner knows nothing about.
-        let cells = self.manifest().extras.cells.clone();
-        let mut layers = self.archive.stored_layers(self.id, cells).await?;
-        layers.retain(|layer| layer.epoch <= self.epoch);
-        for lender in &self.manifest().lenders {
-            layers.extend(self.archive.held(*lender, self.id).await?);
+        let cells = self.0.manifest().extras.cells.clone();
+        let mut layers = self.0.archive.stored_layers(self.0.id, cells).await?;
+        layers.retain(|layer| layer.epoch <= self.0.epoch);
+        for lender in &self.0.manifest().lenders {
+            layers.extend(self.0.archive.held(*lender, self.0.id).await?);
         }
-        layers.into_iter().for_each(|layer| self.layer_refs.discover(layer));
+        layers.into_iter().for_each(|layer| self.0.layer_refs.discover(layer));
         Ok(())
     }
 
     /// Deletes the layers that this owner has finished with, unless a fork or their home needs them.
-    pub(crate) async fn sweep(&self) -> Result<(), Error> {
-        let _sweeping = self.maintenance.sweeping.lock().await;
-        self.checkpointer.iter().for_each(Checkpointer::end_old_loans);
-        let (abandoned, cut_off) = (self.layer_refs.abandoned(), self.layer_refs.abandoned_packs());
+    pub(crate) async fn sweep(self) -> Result<(), Error> {
+        let _sweeping = self.0.maintenance.sweeping.lock().await;
+        self.0.checkpointer.iter().for_each(Checkpointer::end_old_loans);
+        let (abandoned, cut_off) = (self.0.layer_refs.abandoned(), self.0.layer_refs.abandoned_packs());
         if abandoned.is_empty() && cut_off.is_empty() {
             return Ok(());
         }
         // The manifest and the log lack these layers, and so will any that a successor starts from.
-        self.confirm_ownership().await?;
+        self.0.confirm_ownership().await?;
         // So does the checkpoint that any recovery starts from.
-        self.checkpoint().await?;
-        self.check_fence().await?;
+        self.0.checkpoints().checkpoint().await?;
+        self.0.checkpoints().check_fence().await?;
         for home in abandoned.keys().map(|layer| layer.home).collect::<BTreeSet<_>>() {
             let mut layers = abandoned.clone();
             layers.retain(|layer, _| layer.home == home);
-            if home == self.id {
-                self.archive.delete_unused(&*self.store, home, layers, None).await?;
+            if home == self.0.id {
+                self.0.archive.delete_unused(&*self.0.store, home, layers, None).await?;
             } else {
-                self.archive.give_back(home, self.id, &layers).await?;
+                self.0.archive.give_back(home, self.0.id, &layers).await?;
             }
         }
-        self.layer_refs.forget(abandoned.into_keys());
+        self.0.layer_refs.forget(abandoned.into_keys());
         // Those that a fork has a use for stay until their whole layer goes.
         for (id, packs) in &cut_off {
             let mut packs = BTreeMap::from([(*id, packs.clone())]);
-            if id.home != self.id {
-                packs = self.archive.spared_by(&*self.store, id.home, &packs).await?;
+            if id.home != self.0.id {
+                packs = self.0.archive.spared_by(&*self.0.store, id.home, &packs).await?;
             }
-            self.archive.delete_unused(&*self.store, id.home, packs, Some(self.id)).await?;
+            self.0.archive.delete_unused(&*self.0.store, id.home, packs, Some(self.0.id)).await?;
         }
-        self.layer_refs.forget_packs(&cut_off);
+        self.0.layer_refs.forget_packs(&cut_off);
         Ok(())
     }
 }

@@ -170,22 +170,26 @@ impl Timeline {
     }
 }
 
-impl History {
+/// The dates of a database's commits, and which of them its window covers.
+#[derive(Clone, Copy)]
+pub struct Times<'a>(pub(crate) &'a History);
+
+impl Times<'_> {
     /// See [`TrustedClock::date`].
-    pub fn date(&self) -> Timestamp {
-        self.archive.trusted_clock().date()
+    pub fn date(self) -> Timestamp {
+        self.0.archive.trusted_clock().date()
     }
 
     /// The time for the commit that will be `version`. It must then be appended, or the history closed.
-    pub fn stamp(&self, version: Version) -> Timestamp {
-        let (clock, trusted_clock) = (&*self.archive.options.clock, self.archive.trusted_clock());
-        let mut timeline = self.timeline.lock();
+    pub fn stamp(self, version: Version) -> Timestamp {
+        let (clock, trusted_clock) = (&*self.0.archive.options.clock, self.0.archive.trusted_clock());
+        let mut timeline = self.0.timeline.lock();
         let (latest, now) = (trusted_clock.latest().max(timeline.believed.time), trusted_clock.read());
         let date = now.date;
         let lent = timeline.lent.take().filter(|lent| *lent <= after(date, SMALL_STEP));
         timeline.spent = date.max(Timestamp(timeline.spent.max(lent.unwrap_or_default()).0 + 1));
         // Clients tell two histories apart by their commits' times, which a clock that is behind would make the same.
-        if timeline.stamped == self.inherited && timeline.spent > after(date, SKEW) {
+        if timeline.stamped == self.0.inherited && timeline.spent > after(date, SKEW) {
             timeline.spent.0 += fastrand::u64(1..MOST_SCATTER);
         }
         (timeline.stamped, timeline.dated) = (version, Count::new(date, clock));
@@ -214,75 +218,75 @@ impl History {
     }
 
     /// For a mirror's head, which its source has dated.
-    pub(crate) fn note_dated(&self, head: &Commit) {
-        let mut timeline = self.timeline.lock();
+    pub(crate) fn note_dated(self, head: &Commit) {
+        let mut timeline = self.0.timeline.lock();
         (timeline.spent, timeline.stamped) = (timeline.spent.max(head.time), head.version);
     }
 
     /// As [`Self::spend`], unless the date goes back by much before the next commit.
-    pub(crate) fn lend_time(&self, time: Timestamp) -> Version {
-        let mut timeline = self.timeline.lock();
+    pub(crate) fn lend_time(self, time: Timestamp) -> Version {
+        let mut timeline = self.0.timeline.lock();
         timeline.lent = timeline.lent.max(Some(time));
         timeline.stamped
     }
 
     /// What a write to the log that begins with this version has to say of the date, so that a crash loses no doubt.
     /// It can't be left out if it `is_followed` by more.
-    pub(crate) fn steps_to_log(&self, first: Version, is_followed: bool) -> Option<String> {
-        let timeline = self.timeline.lock();
+    pub(crate) fn steps_to_log(self, first: Version, is_followed: bool) -> Option<String> {
+        let timeline = self.0.timeline.lock();
         let encode = || serde_json::to_string(&timeline.steps).expect("our own types can be encoded");
         (is_followed || first <= timeline.logged_steps.1).then(encode)
     }
 
-    pub(crate) fn note_dragged(&self, made_after: Timestamp, time: Timestamp) {
-        self.timeline.lock().steps.note_dragged(made_after, time);
+    pub(crate) fn note_dragged(self, made_after: Timestamp, time: Timestamp) {
+        self.0.timeline.lock().steps.note_dragged(made_after, time);
     }
 
-    fn steps(&self, believed: Timestamp) -> Steps {
-        let (manifest, mut timeline) = (self.manifest(), self.timeline.lock());
+    fn steps(self, believed: Timestamp) -> Steps {
+        let (manifest, mut timeline) = (self.0.manifest(), self.0.timeline.lock());
         timeline.steps.settled.retain(|it| !it.is_within(&manifest.extras.misdated));
-        timeline.look(&self.archive.trusted_clock().read(), believed);
+        timeline.look(&self.0.archive.trusted_clock().read(), believed);
         timeline.steps.clone()
     }
 
     /// The times that are in doubt now, in order.
-    pub(crate) fn doubts(&self) -> Vec<Misdated> {
-        let mut all = self.manifest().extras.misdated.clone();
+    pub(crate) fn doubts(self) -> Vec<Misdated> {
+        let mut all = self.0.manifest().extras.misdated.clone();
         self.own_steps().doubts().for_each(|it| it.add_to(&mut all));
         all
     }
 
     /// Those of the date by which the commits are dated. A mirror has none.
-    pub(crate) fn own_steps(&self) -> Steps {
-        match self.mirrored_through() {
+    pub(crate) fn own_steps(self) -> Steps {
+        match self.0.mirroring().mirrored_through() {
             None => self.steps(self.believed().time),
             Some(_) => Steps::default(),
         }
     }
 
     /// Those of them that a mirror is to keep, and that the manifest may lack.
-    pub(crate) fn doubts_of_commits(&self, is_last: bool) -> Vec<Misdated> {
+    pub(crate) fn doubts_of_commits(self, is_last: bool) -> Vec<Misdated> {
         let steps = self.steps(self.believed().time);
-        let newest = self.timeline.lock().newest;
+        let newest = self.0.timeline.lock().newest;
         steps.doubts_of_commits(newest, is_last).chain(steps.settled.iter().copied()).collect()
     }
 
     /// Whether the manifest has other doubts.
-    pub(crate) fn has_unsaved_doubts(&self) -> bool {
-        let (steps, manifest) = (self.steps(self.believed().time), self.manifest());
+    pub(crate) fn has_unsaved_doubts(self) -> bool {
+        let (steps, manifest) = (self.steps(self.believed().time), self.0.manifest());
         let saved = manifest.extras.steps.clone().unwrap_or_default();
-        let is_kept = (self.archive.options.may_prove)();
-        self.mirrored_through().is_none()
+        let is_kept = (self.0.archive.options.may_prove)();
+        self.0.mirroring().mirrored_through().is_none()
             && (steps.settled.iter().any(|it| !it.is_within(&manifest.extras.misdated))
                 || is_kept && steps.outdates(&saved))
     }
 
     /// Writes into a manifest what this owner has seen of the date.
-    pub(crate) fn save_steps(&self, manifest: &mut Manifest) {
-        Writers(self).save(manifest);
+    pub(crate) fn save_steps(self, manifest: &mut Manifest) {
+        Writers(self.0).save(manifest);
         // A mirror's own clock dates nothing.
-        if self.mirrored_through().is_some() {
-            let (head, mut timeline) = (self.head().time, self.timeline.lock());
+        if self.0.mirroring().mirrored_through().is_some() {
+            let (head, mut timeline) = (self.0.head().time, self.0.timeline.lock());
             (timeline.steps, timeline.inherited_belief) = (Steps::default(), manifest.believed.time);
             timeline.newest = timeline.newest.max(head);
             let copied = manifest.extras.steps.take().unwrap_or_default();
@@ -295,77 +299,77 @@ impl History {
         steps.settled.drain(..).for_each(|it| it.add_to(&mut manifest.extras.misdated));
         Misdated::keep_few(&mut manifest.extras.misdated);
         // A server of version 2 would refuse the manifest.
-        manifest.extras.steps = Some(steps).filter(|_| (self.archive.options.may_prove)());
+        manifest.extras.steps = Some(steps).filter(|_| (self.0.archive.options.may_prove)());
         manifest.extras.leaps = None;
     }
 
     /// What this owner knows of commits that may be dated too early, unless the manifest says the same.
-    pub(crate) fn unsaved_backdating(&self) -> Option<Backdated> {
-        let backdated = self.timeline.lock().backdated;
-        backdated.filter(|it| self.manifest().extras.backdated != Some(*it))
+    pub(crate) fn unsaved_backdating(self) -> Option<Backdated> {
+        let backdated = self.0.timeline.lock().backdated;
+        backdated.filter(|it| self.0.manifest().extras.backdated != Some(*it))
     }
 
     /// Writes that into a manifest, until those commits have left the window by any account.
-    pub(crate) fn save_backdating(&self, manifest: &mut Manifest) {
+    pub(crate) fn save_backdating(self, manifest: &mut Manifest) {
         let backdated = self.backdated(manifest.believed.time, manifest.retention);
         // A server of version 2 would refuse the manifest.
-        manifest.extras.backdated = backdated.filter(|_| (self.archive.options.may_prove)());
+        manifest.extras.backdated = backdated.filter(|_| (self.0.archive.options.may_prove)());
     }
 
     /// What is known of that, unless a whole window has passed since by the time that is `believed` or the steady clock.
-    fn backdated(&self, believed: Timestamp, retention: Duration) -> Option<Backdated> {
-        let mut timeline = self.timeline.lock();
-        let counted = self.archive.options.clock.steady().saturating_sub(timeline.backdated_at);
+    fn backdated(self, believed: Timestamp, retention: Duration) -> Option<Backdated> {
+        let mut timeline = self.0.timeline.lock();
+        let counted = self.0.archive.options.clock.steady().saturating_sub(timeline.backdated_at);
         timeline.backdated.take_if(|it| after(it.until, retention) <= believed || counted >= retention);
         timeline.backdated
     }
 
     /// A time that later commits can be kept from having, at no risk that a wrong clock drags them along. It has come,
     /// unless the last commit was dated ahead already.
-    pub fn sure_time(&self) -> Timestamp {
-        let (believed, timeline) = (self.believed().time, self.timeline.lock());
+    pub fn sure_time(self) -> Timestamp {
+        let (believed, timeline) = (self.believed().time, self.0.timeline.lock());
         let dated =
-            (timeline.stamped > self.inherited).then(|| timeline.dated.now(&*self.archive.options.clock));
+            (timeline.stamped > self.0.inherited).then(|| timeline.dated.now(&*self.0.archive.options.clock));
         believed.max(dated.unwrap_or_default())
     }
 
     /// The date, unless it has jumped ahead under this owner since its last commit or answer. Unlike [`Self::sure_time`], this
     /// counts a single machine's downtime.
-    pub(crate) fn steady_date(&self) -> Timestamp {
-        let (sure, timeline) = (self.sure_time(), self.timeline.lock());
-        let counted = after(timeline.dated.now(&*self.archive.options.clock).max(sure), SKEW);
-        self.archive.trusted_clock().date().min(counted.max(timeline.spent))
+    pub(crate) fn steady_date(self) -> Timestamp {
+        let (sure, timeline) = (self.sure_time(), self.0.timeline.lock());
+        let counted = after(timeline.dated.now(&*self.0.archive.options.clock).max(sure), SKEW);
+        self.0.archive.trusted_clock().date().min(counted.max(timeline.spent))
     }
 
     /// Closes the time for a backup, and returns up to when that may answer.
     ///
     /// After a restart the date may be far from anything that has been counted, and may be wrong. It then binds the
     /// next commit only if the clock has not gone back by much.
-    pub(crate) async fn close_for_loan(&self) -> Result<Timestamp, Error> {
-        if let Some(through) = self.mirrored_through() {
+    pub(crate) async fn close_for_loan(self) -> Result<Timestamp, Error> {
+        if let Some(through) = self.0.mirroring().mirrored_through() {
             return Ok(through);
         }
         let (date, sure) = (self.steady_date(), self.sure_time());
-        let limit = self.timeline.lock().limit.clone();
+        let limit = self.0.timeline.lock().limit.clone();
         if limit.is_some_and(|limit| limit(date).is_err()) {
-            return Ok(self.head().time.max(self.manifest().closed_time));
+            return Ok(self.0.head().time.max(self.0.manifest().closed_time));
         }
         if date <= after(sure, SMALL_STEP) {
             return self.close_time(date).await.map(|()| date);
         }
-        self.timeline.lock().lent = Some(date);
+        self.0.timeline.lock().lent = Some(date);
         self.close_time(self.sure_time()).await.map(|()| date)
     }
 
     /// The last commit at or before a time inside the window. The answer never changes.
-    pub async fn version_at(&self, time: Timestamp) -> Result<Commit, Error> {
+    pub async fn version_at(self, time: Timestamp) -> Result<Commit, Error> {
         let (start, end) = self.window().await?;
         if !(start..=end).contains(&time) {
             let why = match time > end {
                 true => "is in the future",
                 false
-                    if start == self.manifest().gc_horizon.time
-                        && self.versions.pins.gc_horizon() == Version(0) =>
+                    if start == self.0.manifest().gc_horizon.time
+                        && self.0.versions.pins.gc_horizon() == Version(0) =>
                 {
                     "is before the database was created"
                 }
@@ -376,50 +380,51 @@ impl History {
                 "{time} {why}; times from {start} to {end} can be opened"
             )));
         }
-        if let Some(gap) = self.gaps().iter().find(|gap| gap.has_time(time)) {
+        if let Some(gap) = self.0.gaps().iter().find(|gap| gap.has_time(time)) {
             return Err(gap.refuse(&format!("what happened at {}", words::time(time))));
         }
-        self.unless_unmirrored(time).await?;
-        let limit = self.timeline.lock().limit.clone();
-        limit.filter(|_| time > self.head().time).map_or(Ok(()), |limit| limit(time))?;
+        self.0.mirroring().unless_unmirrored(time).await?;
+        let limit = self.0.timeline.lock().limit.clone();
+        limit.filter(|_| time > self.0.head().time).map_or(Ok(()), |limit| limit(time))?;
         self.close_time(time).await?;
-        let commit = self.versions.last_commit(|_, at| at <= time).await?;
+        let commit = self.0.versions.last_commit(|_, at| at <= time).await?;
         let commit =
             commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", words::time(time))))?;
         self.unless_misdated(time, commit.time).await.map(|()| commit)
     }
 
     /// Has [`Self::version_at`] answer for a time after the head only if this allows it.
-    pub fn limit_times(&self, limit: TimeLimit) {
-        self.timeline.lock().limit = Some(limit);
+    pub fn limit_times(self, limit: TimeLimit) {
+        self.0.timeline.lock().limit = Some(limit);
     }
 
     /// The oldest commit that the window lets a user open.
-    pub async fn oldest(&self) -> Result<Commit, Error> {
+    pub async fn oldest(self) -> Result<Commit, Error> {
         let (start, _) = self.window().await?;
         Ok(self
+            .0
             .versions
             .last_commit(|_, at| at <= start)
             .await?
-            .unwrap_or_else(|| self.manifest().gc_horizon))
+            .unwrap_or_else(|| self.0.manifest().gc_horizon))
     }
 
     /// Sets how long a version stays open to users after it has been superseded.
-    pub async fn set_retention(&self, retention: Duration) -> Result<(), Error> {
+    pub async fn set_retention(self, retention: Duration) -> Result<(), Error> {
         if retention < MIN_RETENTION {
             return Err(Error::Invalid("the retention must be at least one second".into()));
         }
-        self.publish(|manifest| (manifest.retention, manifest.extras.next_window) = (retention, None)).await
+        self.0.publish(|manifest| (manifest.retention, manifest.extras.next_window) = (retention, None)).await
     }
 
     /// Notes the time on an operator's clock, which can settle a doubt about this one's.
-    pub fn vouch_for(&self, time: Timestamp) {
-        self.timeline.lock().vouched = time;
+    pub fn vouch_for(self, time: Timestamp) {
+        self.0.timeline.lock().vouched = time;
     }
 
     /// Forgets what was believed or vouched for while the wall clock was further ahead than it is now.
-    pub(crate) fn disbelieve_the_future(&self) {
-        let (wall, mut timeline) = (self.archive.trusted_clock().earliest(), self.timeline.lock());
+    pub(crate) fn disbelieve_the_future(self) {
+        let (wall, mut timeline) = (self.0.archive.trusted_clock().earliest(), self.0.timeline.lock());
         timeline.vouched = Timestamp(0);
         if timeline.believed.time > wall {
             timeline.believed = Believed::new(wall);
@@ -427,34 +432,35 @@ impl History {
     }
 
     /// The first and last times that can be opened.
-    async fn window(&self) -> Result<(Timestamp, Timestamp), Error> {
-        let (trusted_clock, believed) = (self.archive.trusted_clock(), self.believed().time);
+    async fn window(self) -> Result<(Timestamp, Timestamp), Error> {
+        let (trusted_clock, believed) = (self.0.archive.trusted_clock(), self.believed().time);
         let (date, now) = (trusted_clock.date(), trusted_clock.date_before_jumps());
         let now = now.min(self.steps(believed).before_steps(date));
         let start = self.start_of_window(now.clamp(believed, after(believed, SMALL_STEP)).min(date));
-        let gc_horizon = self.versions.pins.gc_horizon();
+        let gc_horizon = self.0.versions.pins.gc_horizon();
         let gc_horizon = self
+            .0
             .versions
             .last_commit(|version, _| version <= gc_horizon)
             .await?
-            .unwrap_or_else(|| self.manifest().gc_horizon);
-        Ok((start.max(gc_horizon.time), date.max(self.timeline.lock().spent)))
+            .unwrap_or_else(|| self.0.manifest().gc_horizon);
+        Ok((start.max(gc_horizon.time), date.max(self.0.timeline.lock().spent)))
     }
 
     /// Collection need not keep what was superseded at or before this time.
     ///
     /// A mirror's stands still while it hears nothing, since its source may have got a hold or a longer window.
-    pub(crate) fn horizon(&self) -> Timestamp {
+    pub(crate) fn horizon(self) -> Timestamp {
         let now = self.believed().time;
-        self.start_of_window(self.mirrored_through().map_or(now, |heard| heard.min(now)))
+        self.start_of_window(self.0.mirroring().mirrored_through().map_or(now, |heard| heard.min(now)))
     }
 
     /// Under a hold, the window reaches back to all that there is.
-    fn start_of_window(&self, now: Timestamp) -> Timestamp {
-        if self.hold().is_some() {
+    fn start_of_window(self, now: Timestamp) -> Timestamp {
+        if self.0.hold().is_some() {
             return Timestamp(0);
         }
-        let retention = self.retention();
+        let retention = self.0.retention();
         // By the clock that was further on, `until` has come already. So one that is still behind is not set back twice.
         let backdated = self.backdated(self.believed().time, retention);
         let now = backdated.map_or(now.0, |it| now.max(it.until).0.saturating_sub(it.by).min(now.0));
@@ -462,24 +468,24 @@ impl History {
     }
 
     /// Gives no later commit of this owner's `time` or an earlier one. Returns the last version that has a time.
-    pub(crate) fn spend(&self, time: Timestamp) -> Version {
-        let mut timeline = self.timeline.lock();
+    pub(crate) fn spend(self, time: Timestamp) -> Version {
+        let mut timeline = self.0.timeline.lock();
         timeline.spent = timeline.spent.max(time);
         timeline.stamped
     }
 
-    pub(crate) fn believed(&self) -> Believed {
+    pub(crate) fn believed(self) -> Believed {
         let (retention, hold) = {
-            let manifest = &self.versions.state.read().manifest;
+            let manifest = &self.0.versions.state.read().manifest;
             (manifest.retention, manifest.extras.hold)
         };
-        let clock = &self.archive.options.clock;
-        let mut timeline = self.timeline.lock();
+        let clock = &self.0.archive.options.clock;
+        let mut timeline = self.0.timeline.lock();
         // Whole microseconds, so that no remainder is lost however often this is called.
         let steady = Duration::from_micros(micros(clock.steady()));
         let elapsed = steady.saturating_sub(std::mem::replace(&mut timeline.believed_at, steady));
         let vouched = if hold > Some(timeline.believed.time) { Timestamp(0) } else { timeline.vouched };
-        let trusted_clock = self.archive.trusted_clock();
+        let trusted_clock = self.0.archive.trusted_clock();
         let (certain, wall) = (trusted_clock.now().unwrap_or_default(), trusted_clock.earliest());
         timeline.believed.count(elapsed, wall);
         timeline.believed.advance(certain, wall, vouched, retention);
@@ -487,19 +493,19 @@ impl History {
     }
 
     /// Makes sure that every commit at or before `time` has been appended, under any owner, for ever.
-    pub(crate) async fn close_time(&self, time: Timestamp) -> Result<(), Error> {
+    pub(crate) async fn close_time(self, time: Timestamp) -> Result<(), Error> {
         let stamped = self.spend(time);
         // Polling keeps this rare question off the path of every commit.
         let settled = async {
-            while self.head().version < stamped && self.head().time < time {
+            while self.0.head().version < stamped && self.0.head().time < time {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
         };
         tokio::time::timeout(SETTLE_LIMIT, settled).await.map_err(|_| {
             Error::Unavailable("commits made before that time are still being saved; try again".into())
         })?;
-        if self.head().time < time && self.manifest().closed_time < time {
-            self.publish(|manifest| manifest.closed_time = manifest.closed_time.max(time)).await?;
+        if self.0.head().time < time && self.0.manifest().closed_time < time {
+            self.0.publish(|manifest| manifest.closed_time = manifest.closed_time.max(time)).await?;
         }
         Ok(())
     }

@@ -21,6 +21,9 @@ pub const MOST_BYTES_BESIDE_DISCARDED: usize = 384 << 10;
 /// An owner keeps eight bytes for each page that may be discarded, and does so only for an upload's first so many.
 pub const MOST_DISCARDABLE: u64 = 1 << 21;
 
+/// The most bytes of pages that one request may add to those which an upload frees. The owner reads them before it answers.
+pub const MOST_FREED_BYTES: usize = 16 << 20;
+
 /// Some tables and indexes, by their roots. Page 1 is the root of the schema.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TreeSet {

@@ -184,6 +184,9 @@ pub enum Request {
     CommitDated(Commit, Box<Conditions>, Reading, Dated),
     /// As [`Request::Reclaim`], from a connection that has used a relay. Its new link may be older than its last.
     ReclaimOn(HeldLock, CourseNo),
+    /// As [`Request::Stage`] with a batch of no pages, for a commit that stages only frees. These pages are to be freed, in place
+    /// of those that it named last, and the snapshot may be a later one.
+    StageFrees(Batch, Box<PageSet>),
 }
 
 /// Rises whenever a connection changes between relays, or between a relay and the owner.
@@ -226,6 +229,7 @@ impl Request {
             | Changed(..)
             | Stage(_)
             | StageNew(_)
+            | StageFrees(..)
             | StageFrom(..)
             | Resolve { .. } => false,
             BeginWriting { .. }

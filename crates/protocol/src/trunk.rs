@@ -30,7 +30,7 @@
 //! | `Begin` of a reader at the newest version | answers after a `Vouch` | |
 //! | `Fetch`, `LookUp`, `Prefetch`, `FreePages` | answers; after a `Vouch` if it is beyond its head | |
 //! | `Begin` of a writer, `BeginWriting`, `Acquire` | keeps lookups, cached pages and unlocked keys, and adds the pages | sends a [`Decision`] |
-//! | an `Acquire` with no lock and no id | answers, if the last `Vouch` had an entry | is told |
+//! | an `Acquire` with no id, and no lock on a leaf that was written lately | answers, if the last `Vouch` had an entry | is told |
 //! | a commit, `Resolve` | may add a [`Precheck`], and adds the changes to `Saved` | answers, with empty changes |
 //! | all else, with `Compare`, `Pin`, `Begin` in the past, staging, locks and notices | passes it on whole | answers in full |
 //!
@@ -173,7 +173,7 @@ pub struct Attachment {
 pub struct Vouch {
     /// The relay has it by now.
     pub head: Version,
-    /// The least time from one batch to the next. It grows with the owner's load and its relays.
+    /// The least time from one batch to the next. It grows with the owner's relays, and shrinks with its cores.
     pub gap: Duration,
     /// What the owner's stopwatch showed.
     pub stopwatch: Reading,

@@ -91,7 +91,7 @@ impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
             Self::CommitDated(..) | Self::Reclaim(transaction::HeldLock::Endable(..)) => ProtocolVersion::V7,
-            Self::ReclaimOn(..) => ProtocolVersion::V7,
+            Self::ReclaimOn(..) | Self::StageFrees(..) => ProtocolVersion::V7,
             _ => ProtocolVersion::OLDEST,
         }
     }
@@ -142,12 +142,11 @@ impl Refusal {
         if *self == Self::Detached { ProtocolVersion::V7 } else { ProtocolVersion::OLDEST }
     }
 
-    /// This refusal, as a client of `version` can understand it. One that lacks it gets the words.
+    /// This refusal, as a client of `version` can understand it. One that knows no relays must look for the owner.
     pub fn for_version(self, version: ProtocolVersion) -> Self {
-        if self.since() <= version.max(ProtocolVersion::OLDEST) {
-            self
-        } else {
-            Self::Unavailable(self.to_string())
+        match self {
+            Self::Detached if version < self.since() => Self::NotOwner,
+            other => other,
         }
     }
 }

@@ -121,3 +121,9 @@ fn every_refusal_can_be_told_to_an_old_client() {
 fn the_greeting_keeps_its_bytes() {
     assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x07");
 }
+
+#[test]
+fn a_client_that_knows_no_relays_is_sent_to_the_owner_by_one_that_is_detached() {
+    assert_eq!(Refusal::Detached.for_version(ProtocolVersion::V6), Refusal::NotOwner);
+    assert_eq!(Refusal::Detached.for_version(ProtocolVersion::V7), Refusal::Detached);
+}

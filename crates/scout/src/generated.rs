@@ -9,8 +9,9 @@ use serde_json::Value as Json;
 const SERIES_ARGUMENTS: [i64; 3] = [1, 2, 4];
 const SERIES_DESCENDS: i64 = 8;
 const SERIES_END: i64 = 0xffff_ffff;
-/// The plan of `json_each` that has a text and no path.
+/// The plans of `json_each` that have a text, without a path and with one.
 const JSON_WITHOUT_PATH: i64 = 1;
+const JSON_WITH_PATH: i64 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Generator {
@@ -49,7 +50,10 @@ impl Generator {
     pub fn start(self, plan: i64, arguments: &[Value]) -> Rows {
         let rows = match (self, arguments) {
             (Self::Series, _) => series(plan, arguments),
-            (Self::JsonEach, [Value::Text(text)]) if plan == JSON_WITHOUT_PATH => members(text),
+            (Self::JsonEach, [Value::Text(text)]) if plan == JSON_WITHOUT_PATH => members(text, b"$"),
+            (Self::JsonEach, [Value::Text(text), Value::Text(path)]) if plan == JSON_WITH_PATH => {
+                members(text, path)
+            }
             _ => None,
         };
         rows.unwrap_or(Rows::Unknown)
@@ -68,8 +72,11 @@ fn series(plan: i64, arguments: &[Value]) -> Option<Rows> {
     })
 }
 
-fn members(text: &[u8]) -> Option<Rows> {
-    let rows: Arc<[_]> = match serde_json::from_slice(text).ok()? {
+/// It follows a path of plain names and places, such as `$.orders[2].ids`.
+fn members(text: &[u8], path: &[u8]) -> Option<Rows> {
+    let pointer =
+        str::from_utf8(path).ok()?.strip_prefix('$')?.replace(['.', '['], "/").replace([']', '"'], "");
+    let rows: Arc<[_]> = match serde_json::from_slice::<Json>(text).ok()?.pointer_mut(&pointer)?.take() {
         Json::Array(items) => {
             (0..).zip(items).map(|(at, item)| [Value::Integer(at), sql_value(item)]).collect()
         }

@@ -128,12 +128,19 @@ impl<T, C> Sequencer<T, C> {
         if newest.is_some() && !self.scheduler.may_have_trees(id, trees, now) {
             return Ok(None);
         }
+        let is_starting = !self.scheduler.is_protected(id) && !wanted.is_large && !trees.changes_schema();
         self.scheduler.protect_trees(id, trees, now);
+        if is_starting && newest.is_some() && self.can_afford_to_wait(reads, ceiling) {
+            self.scheduler.grant_respite(id, now);
+        }
         self.scheduler.note_indexing(id, wanted.indexing, now);
         if wanted.is_large {
             self.scheduler.stop_being_alone(id, now);
         }
-        if newest.is_some() && !self.scheduler.has_outwaited_reserved(id, now) {
+        if newest.is_some()
+            && !(self.scheduler.has_outwaited_respite(id, now)
+                && self.scheduler.has_outwaited_reserved(id, now))
+        {
             return Ok(None);
         }
         if newest.is_some() && self.scheduler.protected_at(id) > newest {

@@ -13,17 +13,18 @@ use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::authorization::Security;
-use crate::contact::host_name;
-use crate::examiner::Examiner;
-use crate::groups::{CommitStores, Groups, Host};
-use crate::marks::Marked;
-use crate::newcomers::Newcomer;
+use crate::access::authorization::Security;
+use crate::admin::examiner::Examiner;
+use crate::commit_store::groups::{CommitStores, Groups, Host};
 use crate::node::Node;
 use crate::owner::TurnSettings;
-use crate::sole_use::SoleUse;
-use crate::whereabouts::Places;
-use crate::{RelayCount, Usage, gauge, monitor, net};
+use crate::provenance::contact::host_name;
+use crate::provenance::marks::Marked;
+use crate::provenance::newcomers::Newcomer;
+use crate::provenance::sole_use::SoleUse;
+use crate::provenance::whereabouts::Places;
+use crate::recovery::Contacts;
+use crate::{RelayCount, Usage, metrics::gauge, metrics::monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -169,11 +170,12 @@ impl Server {
             tasks.spawn(marked.clone().keep_stamping());
             tasks.spawn(node.marked.get_or_init(|| marked).clone().keep_checking());
         } else {
-            tasks.spawn(crate::marks::note_supervised(node.members.home.clone()));
+            tasks.spawn(crate::provenance::marks::note_supervised(node.members.home.clone()));
         }
+        node.groups.all().into_iter().for_each(|group| tasks.spawn(async move { group.leave_memo().await }));
         if has_packs {
             // Before it has any database that another cluster could recover.
-            _ = timeout(FIRST_CONTACT, node.store_contact()).await;
+            _ = timeout(FIRST_CONTACT, Contacts::of(&node).store_contact()).await;
         }
         Newcomer::new(&node.groups, &node.heartbeat.cache).before_serving().await;
         tasks.spawn(node.clone().keep_house());

@@ -1,4 +1,4 @@
-//! Reading from a `CREATE INDEX` what it takes to build the same index for other rows.
+//! Reading from a `CREATE INDEX` what it takes to build the same index for other rows, and from a `DROP INDEX` which tree it frees.
 
 use std::sync::Arc;
 
@@ -12,19 +12,24 @@ use crate::host::Statement;
 use crate::internals::Listing;
 use crate::query::Scratch;
 
-/// `None` unless it builds an index in the connection's `database`, and a scratch connection would make the same entries.
+/// `None` unless it builds an index in the connection's `database`, and a scratch connection would make the same entries,
+/// or drops one there as a transaction of its own.
 pub fn recipe(api: Api, statement: Statement<'_>, database: usize, is_lone: bool) -> Option<IndexRecipe> {
-    let text = statement.sql().filter(|text| sql::creates_index(text))?;
-    let listing = statement.listing().ok().filter(is_sqlites_own)?;
-    key_of(text, &listing)?;
-    let [Listed { operands: [_, root, place], .. }] = all(&listing, "OpenRead").collect::<Vec<_>>()[..]
-    else {
-        return None;
+    let text = statement.sql().filter(|text| sql::creates_or_drops_index(text))?;
+    let (listing, is_drop) = (statement.listing().ok()?, sql::is_any(sql::tokens(text).next()?, &["drop"]));
+    let only =
+        |opcode| <[_; 1]>::try_from(Vec::from_iter(all(&listing, opcode))).ok().map(|[it]| it.operands);
+    let (root, place) = if is_drop {
+        only("Destroy").filter(|_| is_lone).map(|[root, _, place]| (root, place))?
+    } else {
+        key_of(text, &listing).filter(|_| is_sqlites_own(&listing))?;
+        only("OpenRead").map(|[_, root, place]| (root, place))?
     };
-    (*place as usize == database).then(|| IndexRecipe {
+    (place as usize == database).then(|| IndexRecipe {
         sql: text.to_vec(),
         is_lone,
-        table: PageNo(*root as u32),
+        is_drop,
+        table: PageNo(root as u32),
         run: Arc::new(move |file, sql| run(api, file, sql)),
     })
 }

@@ -189,6 +189,10 @@ impl CommitStore for Checksummed {
         self.inner.scan_keys(range, limit).await
     }
 
+    async fn have_keys(&self, ranges: Vec<Range<Bytes>>) -> Result<Vec<bool>, StoreError> {
+        self.inner.have_keys(ranges).await
+    }
+
     async fn scan_confirmed(&self, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
         self.confirmed(self.scan(range.clone(), limit).await?, range, limit).await
     }

@@ -115,6 +115,15 @@ pub trait CommitStore: Send + Sync + 'static {
         Ok(self.scan(range, limit).await?.into_iter().map(|(key, _)| key).collect())
     }
 
+    /// For each of some ranges, whether it has a key. A store that is far away asks for many at once.
+    async fn have_keys(&self, ranges: Vec<Range<Bytes>>) -> Result<Vec<bool>, StoreError> {
+        let mut found = Vec::new();
+        for range in ranges {
+            found.push(!self.scan_keys(range, 1).await?.is_empty());
+        }
+        Ok(found)
+    }
+
     /// Like [`CommitStore::scan`], for a range that seldom changes and in which a lost key would lose data.
     async fn scan_confirmed(&self, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
         self.scan(range, limit).await

@@ -15,6 +15,7 @@ use crate::mount::Mount;
 use crate::pack::PackEntry;
 
 const LONGEST_QUICK_READ: u64 = 256 << 10;
+const LONGEST_USUAL_READ: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
@@ -44,12 +45,14 @@ impl Folder {
             return Ok(bytes);
         }
         let has_quick_reads = self.has_quick_reads.clone();
+        // Each of a large pool of threads would have the allocator keep a reserve for it.
+        let mut bytes = Vec::with_capacity(length.min(LONGEST_USUAL_READ) as usize);
         spawn_blocking(move || {
             let file = fs::File::open(path)?;
             if file.metadata()?.len() < range.end {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
-            let mut bytes = vec![0; length as usize];
+            bytes.resize(length as usize, 0);
             file.read_exact_at(&mut bytes, range.start)?;
             has_quick_reads.store(files::read_from_memory(&file, &mut [0], range.start).is_ok(), Relaxed);
             Ok(bytes)

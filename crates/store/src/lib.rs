@@ -14,6 +14,7 @@ pub mod etcd;
 pub mod files;
 mod folder;
 pub mod gauge;
+mod hurry;
 mod late_puts;
 mod lease_prefix;
 mod memory;
@@ -34,6 +35,7 @@ pub use commit::{CommitStore, Entries, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Op
 pub use embedded::Embedded;
 pub use etcd::Etcd;
 pub use gauge::report_space;
+pub use hurry::{unhurried, unhurried_if};
 pub use late_puts::watch_puts;
 pub use lease_prefix::LeasePrefix;
 pub use memory::Memory;

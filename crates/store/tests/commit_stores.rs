@@ -9,9 +9,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use pagefold_cluster::{Local, Supervisor};
+use pagefold_store::etcd::Credentials;
 use pagefold_store::{
     CommitStore, Embedded, Etcd, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Memory, Op, StoreError, Write,
 };
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 
 /// A fresh store, and whatever must live as long as it does.
@@ -27,13 +30,105 @@ async fn embedded() -> Fixture {
 }
 
 async fn etcd() -> Fixture {
-    let folder = tempfile::tempdir().unwrap();
-    let packs = Some(folder.path().join("packs").display().to_string());
-    let plan = Local { data: folder.path().into(), groups: 1, packs, ..Local::default() }.plan().unwrap();
-    let store = Etcd::new(&plan.etcd_groups()[0]).unwrap();
-    let supervisor = Supervisor::start(plan, Local::MACHINE, "pagefold".as_ref()).await.unwrap();
-    supervisor.ready().await;
-    (Arc::new(store), Box::new((supervisor, folder)))
+    let group = Supervised::start().await;
+    (Arc::new(Etcd::new(&group.urls).unwrap()), Box::new(group))
+}
+
+/// A group of etcd with a supervisor, which has a funnel.
+struct Supervised {
+    urls: String,
+    funnel: String,
+    _keep: (Supervisor, tempfile::TempDir),
+}
+
+impl Supervised {
+    async fn start() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let packs = Some(folder.path().join("packs").display().to_string());
+        let plan = Local { data: folder.path().into(), groups: 1, packs, ..Local::default() }.plan().unwrap();
+        let (urls, funnel) = (plan.etcd_groups().remove(0), plan.supervisor(Local::MACHINE).unwrap());
+        let supervisor = Supervisor::start(plan, Local::MACHINE, "pagefold".as_ref()).await.unwrap();
+        supervisor.ready().await;
+        Self { urls, funnel, _keep: (supervisor, folder) }
+    }
+
+    /// A client that is told that each member's funnel is at this address.
+    fn through(&self, funnel: &str) -> Etcd {
+        let funnels = Vec::from_iter(self.urls.split(',').map(|url| format!("{url}=http://{funnel}")));
+        Etcd::with_funnels(&self.urls, &funnels.join(","), &Credentials::default()).unwrap()
+    }
+}
+
+/// Takes `from` away and puts `to` in its place, if `from` is there.
+fn pass_on(from: &str, to: &str) -> Vec<Write> {
+    let guards = vec![Guard { key: bytes(from), value: Some(bytes("token")) }];
+    let ops = vec![Op::Delete(range(from, &format!("{from}\0"))), Op::Put(bytes(to), bytes("token"))];
+    vec![Write { guards, ops }]
+}
+
+async fn put_token(store: &Etcd, key: &str) {
+    let write = Write { guards: Vec::new(), ops: vec![Op::Put(bytes(key), bytes("token"))] };
+    while store.write(vec![write.clone()]).await.is_err() {}
+}
+
+#[tokio::test]
+async fn a_funnel_merges_calls_and_each_gets_its_own_answer() {
+    let group = Supervised::start().await;
+    let store = group.through(&group.funnel);
+    let proposals = async || {
+        let metrics = store.members()[0].metrics().await.unwrap();
+        metrics.get("etcd_server_proposals_committed_total").unwrap()
+    };
+    for round in 0.. {
+        assert!(round < 50, "no writes were merged");
+        join_all((0..20).map(async |token| put_token(&store, &format!("{round}/{token}")).await)).await;
+        let before = proposals().await;
+        // Three want each token, and only that key tells them apart.
+        let keys = |taker| (format!("{round}/{}", taker / 3), format!("{round}/{}/{taker}", taker / 3));
+        let take = async |taker| store.write(pass_on(&keys(taker).0, &keys(taker).1)).await;
+        let Ok(won) = Result::<Vec<_>, _>::from_iter(join_all((0..60).map(take)).await) else { continue };
+        assert!(won.chunks(3).all(|it| it.iter().filter(|held| held[0]).count() == 1), "{won:?}");
+        let read = join_all((0..60).map(|taker| store.get(bytes(&keys(taker).1)))).await;
+        for (read, held) in read.into_iter().zip(&won).filter_map(|(read, held)| Some((read.ok()?, held))) {
+            assert_eq!(read.is_some(), held[0]);
+        }
+        let ranges = (0..60).map(|taker| range(&keys(taker).1, &(keys(taker).1 + "\0")));
+        assert!(store.have_keys(ranges.collect()).await.ok().is_none_or(|found| found == won.concat()));
+        if proposals().await - before < 30.0 {
+            return;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_funnel_that_falls_silent_is_done_without() {
+    let (group, proxy) = (Supervised::start().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (store, funnel) = (group.through(&proxy.local_addr().unwrap().to_string()), group.funnel.clone());
+    let (swallowed, mut has_swallowed) = tokio::sync::oneshot::channel();
+    // It carries all until it sees the key, and then nothing.
+    tokio::spawn(async move {
+        let (mut near, mut far) =
+            (proxy.accept().await.unwrap().0, TcpStream::connect(funnel).await.unwrap());
+        let ((mut near_in, mut near_out), (mut far_in, mut far_out)) = (near.split(), far.split());
+        let forward = async {
+            let mut read = Vec::new();
+            while near_in.read_buf(&mut read).await.unwrap() > 0 && !read.windows(4).any(|it| it == b"mute") {
+                far_out.write_all(&std::mem::take(&mut read)).await.unwrap();
+            }
+            _ = swallowed.send(());
+        };
+        _ = tokio::join!(forward, tokio::io::copy(&mut far_in, &mut near_out), std::future::pending::<()>());
+    });
+    let write =
+        || store.write(vec![Write { guards: Vec::new(), ops: vec![Op::Put(bytes("mute"), bytes(""))] }]);
+    let outcome = loop {
+        let outcome = write().await;
+        if has_swallowed.try_recv().is_ok() {
+            break outcome;
+        }
+    };
+    assert!(matches!(outcome, Err(StoreError::Unknown(_))), "{outcome:?}");
+    put_token(&store, "after").await;
 }
 
 /// A store for as long as it answers. On a busy machine etcd holds an election now and then, and may then

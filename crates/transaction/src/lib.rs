@@ -29,7 +29,9 @@ mod view;
 mod write_set;
 
 pub use blocks::{OpenSpillFile, SpillFile};
-pub use commit::{Conversion, EntryMaker, IndexBuild, IndexCommit, Parcel, Plan, Saved};
+pub use commit::{
+    Conversion, EntryMaker, IndexBuild, IndexCommit, IndexDrop, OnlineChange, Parcel, Plan, Saved,
+};
 pub use error::Error;
 pub use file::{
     Advisor, Catalog, Context, Event, FileState, Footing, IndexKey, IndexRecipe, Movable, PageSource,

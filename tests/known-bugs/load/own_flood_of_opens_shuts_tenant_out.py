@@ -3,7 +3,7 @@
 database that it has had all along.
 
 Cause: a tenant's creations are made one at a time, and each waits for that in one of the 64 places of the line for all of its
-opens (server/src/chores.rs). One whose client has gone is carried out all the same.
+opens (server/src/access/chores.rs). One whose client has gone is carried out all the same.
 
 Control: a token of another tenant opens its own database.
 """

@@ -2,7 +2,8 @@
 """While the pack store is down, all servers restart at once. No database can then be created until it is back, though etcd has
 run throughout. So it is if the only one that stays up has started in the last 5 s.
 
-Cause: only a server that has watched the first group can say that it was not put back from a copy (server/src/seeding.rs).
+Cause: only a server that has watched the first group can say that it was not put back from a copy
+(server/src/provenance/seeding.rs).
 
 Control: the second server stays up.
 """

@@ -4,7 +4,7 @@
 Promise: while the first group is down, databases in the others open and work.
 
 Cause: a name that has no signpost is looked up in the first group, but keeps one of the 64 places in the line of the group that
-it picks (`find`, server/src/names.rs; server/src/chores.rs).
+it picks (`find`, server/src/naming/names.rs; server/src/access/chores.rs).
 
 Control: nobody opens a missing name.
 """

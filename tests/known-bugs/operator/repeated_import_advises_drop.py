@@ -1,7 +1,7 @@
 """Once a tenant's first commit has expired, the import of its folder, run again (say with --retire, or for new files), no
 longer leaves out the unchanged file. It fails, and advises `pagefold drop` of the live tenant.
 
-Promise: import-and-sql.md ("can be run again: it leaves out each file that it has imported").
+Promise: tenants.md ("can be run again: it leaves out each file that it has imported").
 Cause: cli/src/commands/import/mod.rs `first_note` knows an import only by the note of version 1. Control: the default window.
 """
 

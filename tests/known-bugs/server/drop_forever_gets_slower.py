@@ -2,7 +2,7 @@
 """Each `drop --forever` makes more requests of the commit store than the one before, while a name is created and deleted in turn.
 
 Cause: a deleted database keeps its record for ten minutes, and the command looks again at each that has the name, in case
-something is left of it (`clear`, server/src/dropped.rs).
+something is left of it (`clear`, server/src/naming/dropped.rs).
 
 Control: each database has a name of its own.
 """

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """After a recovery, a purge succeeds with the row in the disk cache of a server that has been stopped since before it.
 
-Promise: docs/erasure.md, of "a server that is stopped or did not answer; the purge names it, and fails".
+Promise: docs/history.md, of "a server that is stopped or did not answer; the purge names it, and fails".
 
-Cause: the record of each cache (server/src/caches.rs) is only in the commit store. A record is lost in the same way if two
+Cause: the record of each cache (server/src/admin/caches.rs) is only in the commit store. A record is lost in the same way if two
 servers have one host name and one path of --data, as containers on a host's network do, since that pair is its key.
 
 Control: etcd is not lost.

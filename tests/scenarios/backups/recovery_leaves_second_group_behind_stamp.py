@@ -1,7 +1,7 @@
 """The second etcd group is put back from a cold copy, and its server restarts. `recover` succeeds, but that server stores no
 packs for good, and goes on asking for `recover`. Promise: recovery.md ("`recover` mends all that"). Cause: `confirm_move`
-(server/src/marks.rs) runs only on the server that the command reaches. That one's claims stand, so it never stamps for the other
-group. Control: the group is not put back.
+(server/src/provenance/marks.rs) runs only on the server that the command reaches. That one's claims stand, so it never stamps for
+the other group. Control: the group is not put back.
 """
 
 import json

@@ -8,8 +8,8 @@ forking wait for it". Both etcd groups are lost, and the server starts again wit
 `recover` exits with 0 and no warning, and `status` is healthy. An application then gets an empty database in place of its own,
 and its commits are folded into the mount point.
 
-Cause: a group that has no mark takes any folder as its cell (server/src/marks.rs:358), and listings do not ask for a mark (:476).
-Cell 0, which shows that the pack store is not new, has no record of the other cells.
+Cause: a group that has no mark takes any folder as its cell (server/src/provenance/marks.rs:358), and listings do not ask for a
+mark (:476). Cell 0, which shows that the pack store is not new, has no record of the other cells.
 Showed 3 times of 3.
 
 Control: cell 1 is mounted.

@@ -6,7 +6,8 @@ lost its mount of the pack store, so it can't see the fence. A firewall rejects 
 terminal and no `--yes`, succeeds. An application that is connected to the old server then commits to the old shop, and another
 to the new.
 
-Cause: a refused connection is taken as proof that the server is gone (server/src/contact.rs:122, recovery/calls.rs:73).
+Cause: a refused connection is taken as proof that the server is gone (server/src/provenance/contact.rs:122,
+recovery/calls.rs:73).
 Showed 3 times of 3.
 
 Control: the firewall drops the call in silence, so `recover` asks for the operator's word and fails.

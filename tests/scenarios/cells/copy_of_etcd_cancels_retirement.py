@@ -6,7 +6,7 @@ it". All the same a rehearsal of `retire-cell` there closes the original's cell.
 the copy's `--cancel` deletes what the original uses in the successor. The original's `status` stays well. The old bucket
 still has those objects, until it is deleted as docs/deploy.md says.
 
-Cause: `take_step` (server/src/retirement.rs) changes the cells directly, and its `check_mark` goes by `mark_to_read`, which
+Cause: `take_step` (server/src/admin/retirement.rs) changes the cells directly, and its `check_mark` goes by `mark_to_read`, which
 does not ask whether this is a copy.
 
 Control: the rehearsal is not cancelled.

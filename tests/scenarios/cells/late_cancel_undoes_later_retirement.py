@@ -5,8 +5,8 @@ lost.
 The cancel waits for its turn in a server that is then paused, and the operator ends the command. A retirement through another
 server succeeds. The first server wakes, and deletes the copies. The operator finishes as told, and switches the old cell off.
 
-Cause: a step that waits for its turn outlives its command (server/src/retirement/turn.rs, `take`), and `Reopen` does not say
-which retirement it is meant for (server/src/retirement/mod.rs).
+Cause: a step that waits for its turn outlives its command (server/src/admin/retirement/turn.rs, `take`), and `Reopen` does not
+say which retirement it is meant for (server/src/admin/retirement/mod.rs).
 
 Control: there is no cancel.
 """

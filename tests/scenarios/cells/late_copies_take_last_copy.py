@@ -2,8 +2,8 @@
 """A retirement into cell 0 is cancelled while that is unmounted, so its copies stay. The retired cell's store then loses a pack.
 The database is still whole, since reads fall back to cell 0. A second cancel, or a server that starts, deletes that last copy.
 
-Promise: never lose confirmed data. Cause: `delete_late_copies` (server/src/retirement/late_copies.rs) takes a missing original
-for one that was deleted, and does not ask whether a checkpoint still lists it. Control: the store loses nothing.
+Promise: never lose confirmed data. Cause: `delete_late_copies` (server/src/admin/retirement/late_copies.rs) takes a missing
+original for one that was deleted, and does not ask whether a checkpoint still lists it. Control: the store loses nothing.
 """
 
 import json

@@ -3,7 +3,7 @@
 
 Promise: docs/deploy.md, `--cancel` "deletes the copies", and `drop --forever` deletes a database's packs.
 
-Cause: S3 can't fence a put. A cancel waits 22 s for those of a dead server (server/src/retirement/turn.rs).
+Cause: S3 can't fence a put. A cancel waits 22 s for those of a dead server (server/src/admin/retirement/turn.rs).
 
 Control: the put ends before the cancel.
 """

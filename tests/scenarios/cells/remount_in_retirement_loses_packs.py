@@ -2,7 +2,7 @@
 """The successor's folder is unmounted for a moment while `retire-cell` copies into it. The command succeeds, though some packs
 went to the bare mount point. Once the old cell is gone, a dropped database can't be brought back.
 
-Cause: `copy` (server/src/retirement/mod.rs) uses the cells' own stores, without the guard of `Marked`, and the marks are
+Cause: `copy` (server/src/admin/retirement/mod.rs) uses the cells' own stores, without the guard of `Marked`, and the marks are
 checked only before and after the whole step. The old cell is slow here, so that no put is cut in two. Control: the folder
 stays mounted. Needs root and cc.
 """

@@ -6,7 +6,7 @@ what has been copied so far. The rest is copied after that, and no erasure ever 
 last, says "Cell 0 has all that cell 1 had", though the first packs are gone. The mark is copied last, so servers would accept
 that cell.
 
-Cause: `take_step` (server/src/retirement.rs) looks for the object `closed` only before `copy`.
+Cause: `take_step` (server/src/admin/retirement.rs) looks for the object `closed` only before `copy`.
 
 Control: the cancel comes after the retirement has ended.
 """

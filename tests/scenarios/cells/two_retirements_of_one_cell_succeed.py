@@ -4,8 +4,8 @@
 Promise: docs/deploy.md, "Whatever is still written or deleted in cell 2 … reaches cell 1 too", and `--cancel` deletes the
 copies. Only one successor gets later changes. The other keeps its copies through `--cancel` and `drop --forever`.
 
-Cause: `take_step` (server/src/retirement.rs) checks for other retirements and then puts `closed`, with no lock, and the step
-`Copy` does not check which cell that names.
+Cause: `take_step` (server/src/admin/retirement.rs) checks for other retirements and then puts `closed`, with no lock, and the
+step `Copy` does not check which cell that names.
 
 Control: the second begins after the first, and is refused.
 """

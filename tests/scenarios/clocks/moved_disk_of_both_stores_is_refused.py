@@ -6,7 +6,8 @@ docs/recovery.md asks for a `recover` after a move only "if `--packs` stays the 
 meets the same, since a snapshot keeps inodes and times of birth.
 
 Cause: a pack folder's inode and birth are among its names without its path, while those of `--data` have the path
-(cli/src/commands/serve.rs). So only the commit store seems to have moved (server/src/sole_use.rs, `is_move_unconfirmed`).
+(cli/src/commands/serve.rs). So only the commit store seems to have moved (server/src/provenance/sole_use.rs,
+`is_move_unconfirmed`).
 
 Control, with `control`: the files are copied to the new path.
 """

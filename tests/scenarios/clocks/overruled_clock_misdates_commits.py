@@ -5,7 +5,8 @@ after T: a `restore --at` to just before a mistake has the mistake. Meanwhile `a
 
 Breaks B6, B7, D32, D114 (refused, and never wrong). Cause: history/src/clock.rs `compare_with` takes the middle one of the
 other servers' last heartbeats for the present, though they are up to 3 s old when sampled, and the sample up to 3 s older still
-(server/src/trusted_clock.rs). `date()` counts on from that, and nothing is marked as doubtful. Control: the date is left alone.
+(server/src/clocks/trusted_clock.rs). `date()` counts on from that, and nothing is marked as doubtful. Control: the date is left
+alone.
 """
 
 import sqlite3

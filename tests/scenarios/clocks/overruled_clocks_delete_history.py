@@ -4,8 +4,9 @@ both at once. Yet the owner collects all of a history that is a minute old, in a
 
 Breaks promise 4 (a majority overrules a wrong clock; collection goes by time that has been seen to pass, "or that two machines
 agree on", and these are 325 days apart), B7 and D32.
-Cause: `keep_counting` (server/src/trusted_clock.rs) gives `second` the *latest* of the other machines' times, and that takes
-`min(time, wall)` for certain though the wall clock is overruled (history/src/clock.rs). Control: only the owner's date is ahead.
+Cause: `keep_counting` (server/src/clocks/trusted_clock.rs) gives `second` the *latest* of the other machines' times, and that
+takes `min(time, wall)` for certain though the wall clock is overruled (history/src/clock.rs). Control: only the owner's date is
+ahead.
 """
 
 import sqlite3

@@ -4,10 +4,10 @@ owner's commits are soon dated two minutes ahead, so `at=` lacks acknowledged co
 do the same if one's date goes wrong within seconds of another's being put right, since the old report still counts.
 
 Breaks promise 4 ("if most agree, they overrule it: at once if it is over a minute off"; a doubtful time is refused), B6 and D114.
-Cause: `keep_counting` (server/src/trusted_clock.rs) gives `second` the *latest* of the other machines' times, and that takes
-`min(time, wall)` for certain though the wall clock is overruled (history/src/clock.rs). Collection's time follows, and so does
-`sure_time`. The next watermark (history/src/checkpoint/owner.rs) spends that time, which drags the commits along. No doubt is
-noted, since `stamp` and `note_misdating` go by `date.max(believed)`. Control: only the owner's date is ahead.
+Cause: `keep_counting` (server/src/clocks/trusted_clock.rs) gives `second` the *latest* of the other machines' times, and that
+takes `min(time, wall)` for certain though the wall clock is overruled (history/src/clock.rs). Collection's time follows, and so
+does `sure_time`. The next watermark (history/src/checkpoint/owner.rs) spends that time, which drags the commits along. No doubt
+is noted, since `stamp` and `note_misdating` go by `date.max(believed)`. Control: only the owner's date is ahead.
 """
 
 import sqlite3

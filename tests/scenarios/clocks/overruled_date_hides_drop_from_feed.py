@@ -2,8 +2,8 @@
 """One machine of four has its date two days behind, and the others overrule it. A database that it owns is dropped. The change
 feed then never prints `dropped`, and says that the database "was not dropped; check PAGEFOLD_URL, or recover it".
 
-Promise: changes.md (`dropped`), and promise 4 (a clock that is over a minute off is overruled). Cause:
-server/src/actions.rs dates the cluster's log by the machine's own clock, and `print_drop` in changes/tail.rs reads it only
+Promise: auditing.md (`dropped`), and promise 4 (a clock that is over a minute off is overruled). Cause:
+server/src/admin/actions.rs dates the cluster's log by the machine's own clock, and `print_drop` in changes/tail.rs reads it only
 from the last commit's true time. Control: the date is left alone.
 """
 

@@ -5,7 +5,7 @@ once all dates are right `at=` the present lacks acknowledged commits, with no e
 for the next 40 days instead.
 
 Breaks D32 and promise 4 ("a clock is over a minute off, and its server hears from two other machines: they overrule it"), B6.
-Cause: server/src/trusted_clock.rs `compare` waits only if there are earlier reports, and a clean stop deletes them
+Cause: server/src/clocks/trusted_clock.rs `compare` waits only if there are earlier reports, and a clean stop deletes them
 (`Members::leave`). `keep_comparing` then needs two looks, 10 s apart, that both have the others. HOW=pause: an overruled
 machine that has been paused for 62 s likewise goes by its own date as it wakes, since its evidence has lapsed. Control: the
 same restart with the date left alone.

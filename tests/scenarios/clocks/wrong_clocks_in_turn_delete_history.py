@@ -4,8 +4,8 @@ owner's goes as far ahead. The owner then collects all of a history that is a mi
 It takes a count of the owner's, which comes every 10 s, before that has read the other's next report. So this tries six times.
 
 Breaks promise 4 ("one clock is wrong, for however long: collection deletes nothing early"), B7 and D32.
-Cause: a word is counted on until the next report is read (server/src/members/heard.rs), and `keep_counting`
-(server/src/trusted_clock.rs) has `second` take it for certain, though the wall clock has stepped since it was heard.
+Cause: a word is counted on until the next report is read (server/src/peers/members/heard.rs), and `keep_counting`
+(server/src/clocks/trusted_clock.rs) has `second` take it for certain, though the wall clock has stepped since it was heard.
 Control: 10 s lie between the two.
 """
 

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """After Ctrl-C in a `drop`, `list` still shows the name, and the next `query`, `sql` or `migrate` of all tenants fails for it.
 
-Cause: the owner only marks the database (server/src/dropped.rs, `discard`). The name is freed by the command's second request
-(`Admin::discard`), by the next look-up of that name, or by the orphan scan. A listing does not look at the mark.
+Cause: the owner only marks the database (server/src/naming/dropped.rs, `discard`). The name is freed by the command's second
+request (`Admin::discard`), by the next look-up of that name, or by the orphan scan. A listing does not look at the mark.
 
 Control: no signal is sent.
 """

@@ -2,10 +2,10 @@
 """A purge succeeds with the row in a stopped server's cache, if that server was paused during an earlier, unrelated
 `--forget-stopped-servers`. It had come back, and has served the row only since.
 
-Promise: docs/erasure.md, of "a server that is stopped or did not answer ... the purge names it, and fails".
+Promise: docs/history.md, of "a server that is stopped or did not answer ... the purge names it, and fails".
 
-Cause: `forget_silent_members` (server/src/caches.rs) forgets any server that is silent for 10 s, and names none. That one is a
-member again at its next report, but `keep_cache_noted` puts its cache on record only every 600 s.
+Cause: `forget_silent_members` (server/src/admin/caches.rs) forgets any server that is silent for 10 s, and names none. That one
+is a member again at its next report, but `keep_cache_noted` puts its cache on record only every 600 s.
 
 Control: it is not paused.
 """

@@ -3,7 +3,7 @@
 
 The host's name is in the same hash, and that changes whenever a container is made again.
 
-Cause: `place_of_cache` (server/src/caches.rs) keeps nothing in the folder, so its earlier record counts as another disk's.
+Cause: `place_of_cache` (server/src/admin/caches.rs) keeps nothing in the folder, so its earlier record counts as another disk's.
 
 Control: the folder keeps its path.
 """

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 """A purge succeeds with the row in a stopped server's disk cache, if another server has taken over its address.
 
-Promise: docs/erasure.md, of "a server that is stopped or did not answer; the purge names it, and fails". A spare with another
+Promise: docs/history.md, of "a server that is stopped or did not answer; the purge names it, and fails". A spare with another
 folder stands in at the same address, as when a machine or its disk is swapped. Nobody has used --forget-stopped-servers.
 
-Cause: each cache is recorded by its place, but `servers_with_copies` (server/src/caches.rs) keeps only the addresses, and
+Cause: each cache is recorded by its place, but `servers_with_copies` (server/src/admin/caches.rs) keeps only the addresses, and
 whoever answers at one speaks for all the caches that were there.
 
 Control: the spare has an address of its own.

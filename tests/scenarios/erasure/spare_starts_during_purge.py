@@ -1,6 +1,6 @@
 """A purge succeeds with the row in a stopped server's cache, if a spare takes that one's address between the purge's list of
 servers and its calls. Promise: erasure.md ("a server that is stopped ... the purge names it, and fails"). Cause: only the list
-told the two apart (server/src/caches.rs). Control: no spare starts.
+told the two apart (server/src/admin/caches.rs). Control: no spare starts.
 """
 
 import contextlib

@@ -5,7 +5,7 @@ Promise D67 and its table in transactions.md: "a transaction under way, and its 
 for 11 s. A transaction with `writers=one` commits in that time, and fails, although the same commit waits and is saved if etcd
 is only paused for as long. No setting makes it wait, and a program that was written for a local file does not repeat a COMMIT.
 
-Cause: the log's writer gives up after 5 s (server/src/log.rs:25). If the write was never sent, the owner answers
+Cause: the log's writer gives up after 5 s (server/src/commit_store/log.rs:25). If the write was never sent, the owner answers
 `Refusal::Unavailable` (owner/commit.rs:220), which the client takes as final (client/src/net/remote/receiving.rs:112).
 `Refusal::Later` would have it try again.
 

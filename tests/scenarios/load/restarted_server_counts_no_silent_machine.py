@@ -2,7 +2,7 @@
 """Of five machines, two are 40 days ahead. Two of the right ones lose power, and then one that is ahead restarts. It deletes
 all of a history that is two minutes old, in a window of 30 days.
 
-Breaks promise 4 ("fewer than half are wrong: collection deletes nothing early"). Cause: server/src/members/heard.rs counts
+Breaks promise 4 ("fewer than half are wrong: collection deletes nothing early"). Cause: server/src/peers/members/heard.rs counts
 only the machines that it has heard since its start. Control: none loses power.
 """
 

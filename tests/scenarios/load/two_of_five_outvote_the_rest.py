@@ -3,8 +3,9 @@
 only spares the wait for the next collection, deletes all of a history that is a minute old, in a window of 30 days.
 
 Breaks promise 4 ("one clock is wrong, or fewer than half are, for however long: collection deletes nothing early").
-Cause: `Heard::take` (server/src/members/heard.rs) forgets a machine after 10 s of silence, and `reached` and `times` take the
-majority of those that are left, though this server has itself counted that 40 days have not passed. Control: none loses power.
+Cause: `Heard::take` (server/src/peers/members/heard.rs) forgets a machine after 10 s of silence, and `reached` and `times` take
+the majority of those that are left, though this server has itself counted that 40 days have not passed. Control: none loses
+power.
 """
 
 import sqlite3

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """After `drop --forever` in the source alone, the follower deletes its own copy for good. There is no fault.
-docs/second-region.md says that a drop "can always be undone for the length of the window" there, and the command that the
+docs/recovery.md says that a drop "can always be undone for the length of the window" there, and the command that the
 follower "keeps its copy".
 
 Cause: `follow` dates the copy's drop as the source's tombstone, and also copies that tombstone to the follower, at its start

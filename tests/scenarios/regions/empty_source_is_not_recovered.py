@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A source with no database loses its commit store. `recover` succeeds, yet it creates no database and says to run `recover`.
 
-Promise: docs/second-region.md, "it creates no database until then, and stays the same source".
+Promise: docs/recovery.md, "it creates no database until then, and stays the same source".
 
 Cause: the ties are taken on only as a database comes back (server/src/region/recovered.rs, `recover_ties`), while
 `unless_ties_are_lost` refuses until they are.

@@ -4,7 +4,7 @@
 It fails instead, at each run, and says that the database "was not dropped", though `list --dropped` has it.
 
 Cause: such a copy is set aside with no dates (recovery/src/region/arrange.rs, `do_without_original`). The log then calls it a
-`replace` (server/src/manage.rs, `action_of`), though no other copy follows, and the feed takes that for no drop
+`replace` (server/src/admin/manage.rs, `action_of`), though no other copy follows, and the feed takes that for no drop
 (`unlogged_drop`).
 
 Control: the source drops the database.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """In a follower, also once it is promoted, a purge succeeds and leaves the row in the packs of a fork that never had it.
 
-Promise: docs/erasure.md, a purge removes "each byte that no kept version has", and rows need deleting only "in each fork that
+Promise: docs/history.md, a purge removes "each byte that no kept version has", and rows need deleting only "in each fork that
 has them". The fork is of a version from before the row, and shares a pack with its parent that has later versions too.
 
 Cause: `follow` copies that pack whole into the fork's own folder, and `adopt_as_mirror` (history/src/checkpoint/adopt.rs)

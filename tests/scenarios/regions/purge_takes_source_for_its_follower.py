@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """`gc --purge` succeeds and says that the follower was purged too, while the follower still has the erased row.
 
-Promise: docs/erasure.md, and "The source's `gc --purge` purges both" in docs/second-region.md. Each region is one machine, here a
+Promise: docs/history.md, and "The source's `gc --purge` purges both" in docs/recovery.md. Each region is one machine, here a
 network namespace, whose commands reach their own server on loopback, with the same port. `follow` runs on the follower's.
 
 Cause: the source knows its follower by the `PAGEFOLD_URL` that `follow` had. The purge goes to that URL and never checks

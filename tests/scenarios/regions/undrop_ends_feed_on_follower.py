@@ -2,7 +2,7 @@
 """With no fault, an `undrop` in the source ends a feed of all tenants that reads the follower, if that tenant is older than its
 window.
 
-On the source the feed prints an `undrop` snapshot, as changes.md says, and goes on.
+On the source the feed prints an `undrop` snapshot, as auditing.md says, and goes on.
 
 Cause: that needs the `undrop` in the cluster's log (cli/src/commands/changes/tail.rs, `last_action`). The follower brings its
 copy back at once (server/src/region/copies.rs, `undrop_copy`), but gets the source's log only every minute.

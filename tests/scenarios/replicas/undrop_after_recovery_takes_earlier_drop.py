@@ -7,7 +7,7 @@ first database's rows.
 
 Breaks D45, and docs/recovery.md ("Of several drops of one name, `undrop` takes the last, whatever the clocks said").
 
-Cause: the order of drops is kept only in the commit store (`Freed`, server/src/catalog.rs:54). For a drop that has none,
+Cause: the order of drops is kept only in the commit store (`Freed`, server/src/naming/catalog.rs:54). For a drop that has none,
 `undrop` goes by the dates (cli/src/commands/undrop.rs:78), and asks for --id only until the wrong date has come.
 
 Shown in 2 of 2 runs. Control: the clock is left alone. Needs cc.

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 """For an hour after a server has died, `gc --purge --forget-stopped-servers` fails, and advises adding that very option.
 
-Promise: docs/erasure.md, "If it is gone for good, wipe its disk, and purge once with `--forget-stopped-servers`". Only the
+Promise: docs/history.md, "If it is gone for good, wipe its disk, and purge once with `--forget-stopped-servers`". Only the
 option's help has a word on the hour.
 
-Cause: a dead server stays a member. `forget_stopped_servers` (server/src/caches.rs) passes over members, and each purge asks
-them.
+Cause: a dead server stays a member. `forget_stopped_servers` (server/src/admin/caches.rs) passes over members, and each purge
+asks them.
 
 Control: the server is stopped by SIGTERM.
 """

@@ -1,6 +1,7 @@
 """A lone server's --data is filled from an older copy, as for a drill. It deletes packs that the original needs, though the
 original has stamped the pack store since. Promise: recovery.md ("a server that starts on it stores no packs"). Cause: `claim`
-(server/src/sole_use.rs) returns before `catch_up` if the folder has the same inode and boot. Control: the folder is a new one.
+(server/src/provenance/sole_use.rs) returns before `catch_up` if the folder has the same inode and boot. Control: the folder is a
+new one.
 """
 
 import glob

@@ -2,8 +2,8 @@
 """A running server's pack store is unmounted for a moment. Reads then say that stored data is damaged, with
 `SQLITE_IOERR_DATA` or `SQLITE_CORRUPT`, where they should wait.
 
-Cause: `Marked::read` (server/src/marks.rs) goes by the last finding, and does not look for the mark when a pack is missing.
-A lone server never looks again by itself. Control: the store stays mounted.
+Cause: `Marked::read` (server/src/provenance/marks.rs) goes by the last finding, and does not look for the mark when a pack is
+missing. A lone server never looks again by itself. Control: the store stays mounted.
 """
 
 import os

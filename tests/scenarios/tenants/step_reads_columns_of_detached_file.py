@@ -1,5 +1,5 @@
 """After a DETACH, `pragma_table_info` and `pragma_table_list` still answer from the detached file, and the step saves that.
-Promise: import-and-sql.md (each database gets the file, as SQLite would run it). Cause: attachments.rs puts a DETACH off. A
+Promise: tenants.md (each database gets the file, as SQLite would run it). Cause: attachments.rs puts a DETACH off. A
 pragma without a schema names none to the authorizer, and runs as a statement of its own, which `ensure_unused` does not see.
 Control: the pragma is given the schema.
 """

@@ -1,5 +1,5 @@
 """A step that attaches one file after another copies the rows of the file that it has detached, and succeeds. Promise:
-import-and-sql.md (each database gets the file, as SQLite would run it). Cause: attachments.rs puts a DETACH off, and relies
+tenants.md (each database gets the file, as SQLite would run it). Cause: attachments.rs puts a DETACH off, and relies
 on the authorizer to refuse later uses. SQLite names no schema to it for count(*), and does not ask it for INSERT ... SELECT
 *. Control: the table's name has its schema in front.
 """

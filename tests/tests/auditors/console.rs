@@ -210,6 +210,26 @@ fn it_hides_no_row_and_no_difference() {
 }
 
 #[test]
+fn it_keeps_a_visitors_place_and_takes_what_it_has_shown() {
+    let pagefold = Pagefold::serve_in_memory(Ports::claim(), &[]);
+    let open = Vec::from_iter((0..22).map(|number| pagefold.open(&format!("other{number}"))));
+    open.iter().for_each(|db| db.run("CREATE TABLE t(a)"));
+    pagefold.open("gone").run("CREATE TABLE t(a)");
+    run(&pagefold, "drop gone");
+    let (db, story) = (pagefold.open("shop"), "a long story ".repeat(15));
+    db.run(&format!("CREATE TABLE t AS SELECT 0 AS n; {}", "UPDATE t SET n = n + 1;".repeat(1001)));
+    db.run(&format!(
+        "PRAGMA pagefold_note = '{story}'; CREATE TABLE long AS SELECT '{story}' AS a, '{story}' AS b"
+    ));
+    browse(&pagefold, "refreshed cutCells typedVersion relativeLink dropped");
+}
+
+#[test]
+fn it_asks_for_a_token_to_show_the_admin_log() {
+    browse(&guarded([]).0, "tokenForLog");
+}
+
+#[test]
 fn it_steps_over_the_versions_that_a_recovery_has_lost() {
     let (lost, pagefold) = (Pagefold::serve(), Pagefold::serve());
     lost.open("old").run("CREATE TABLE t(a); INSERT INTO t VALUES (1)");

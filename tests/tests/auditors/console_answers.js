@@ -160,6 +160,40 @@ function stepsOn(page, session) {
       await page.keyboard.press("Escape");
       await see("rows 1 to 3");
     },
+    async cutCells() {
+      await page.setViewport({ width: 700, height: 600 });
+      for (const view of ["table=long", "view=commits"]) {
+        await open(`db=shop&${view}`, "a long story");
+        const cell = await page.waitForSelector("tbody td::-p-text(a long story)").then((it) => it.evaluateHandle((it) => it.closest("td")));
+        const width = () => cell.evaluate((it) => it.clientWidth);
+        const before = await width();
+        await cell.hover();
+        await page.waitForFunction((it) => it.matches(":hover") && it.scrollWidth <= it.clientWidth, {}, cell);
+        assert.equal(await width(), before, view);
+      }
+    },
+    async typedVersion() {
+      await open("db=shop", "the latest");
+      await page.locator("[name=at]").fill("1,001");
+      await click("Go");
+      await see("in the past");
+      assert.match(page.url(), /at=1001\b/);
+    },
+    async relativeLink() {
+      await open("db=shop&view=compare&from=now", "Nothing differs");
+      assert.match(page.url(), /from=\d+\b/);
+    },
+    dropped: () => open("db=gone", "gone was dropped at"),
+    async refreshed() {
+      await page.setViewport({ width: 700, height: 600 });
+      await open("view=cluster", "20 of 2");
+      await click("Show more");
+      const look = () => page.$eval(".scroll", (it) => [it.querySelectorAll("tbody tr").length > 20, it.scrollLeft, it.ownerDocument.activeElement.textContent]);
+      await page.$eval(".scroll", (it) => (it.querySelector("th button").focus(), (it.scrollLeft = 50), (it.dataset.old = true)));
+      await page.waitForSelector("[data-old]", { hidden: true });
+      assert.deepEqual(await look(), [true, 50, "Database"]);
+    },
+    tokenForLog: () => open("view=actions", "Use a token"),
     async acrossLoss() {
       await open("db=old&at=2", "in the past");
       await page.locator("[aria-label='Next version']").click();

@@ -2,7 +2,9 @@
 
 mod bookings;
 mod drivers;
+mod gateway;
 mod newest;
+mod packages;
 
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;
@@ -152,7 +154,7 @@ fn under_nodes_retry_everything_runs_once_and_nothing_loses() {
 fn both_packages_install_from_a_git_url() {
     let pagefold = Pagefold::serve();
     fs::create_dir(pagefold.path("origin")).unwrap();
-    let sources = ["clients", "package.json"].map(|it| repository().join(it));
+    let sources = ["clients", "scripts", "package.json"].map(|it| repository().join(it));
     output(pagefold.client("cp").arg("-r").args(sources).arg("origin"));
     let commit = "git init -q && git add . && git -c user.name=a -c user.email=a@example.com commit -qm all";
     output(pagefold.client("sh").args(["-c", commit]).current_dir(pagefold.path("origin")));

@@ -46,6 +46,7 @@ suites! {
     python_migrations: "python/migrations.py",
     python_outcomes: "python/outcomes.py",
     python_package: "python/package.py",
+    node_built_in: "node/built_in.js",
     node_function: "node/function.js",
     node_inputs: "node/inputs.js",
     node_loading: "node/loading.js",

@@ -57,6 +57,9 @@ const STATEMENTS: &[&str] = &[
     "SELECT cents FROM orders WHERE day > 100 ORDER BY day DESC LIMIT 300 OFFSET 50",
     "SELECT mail FROM letters l CROSS JOIN people p ON p.id = person WHERE l.id % 10 = 0 AND l.id < 2000",
     "SELECT pad FROM json_each((SELECT ?1)) j CROSS JOIN people p ON p.id = j.value",
+    "SELECT pad FROM json_each(?2, '$.a[1]') j
+        CROSS JOIN people p ON p.id = j.value",
+    "SELECT mail FROM o CROSS JOIN people p ON p.id = json_extract(printf('{\"id\":%d}', max(person, 2)), '$.id')",
     "WITH RECURSIVE up(id, depth) AS (SELECT id, 0 FROM people WHERE id < 150 UNION ALL
         SELECT boss, depth + 1 FROM up JOIN people USING (id) WHERE depth < 3) SELECT sum(id) FROM up",
     "UPDATE orders SET day = day + 500, cents = 0 WHERE day < 10",
@@ -100,7 +103,8 @@ fn statements_of_many_shapes_ask_for_their_pages_together() {
         true => sql.to_string(),
         false => format!("WITH o AS NOT MATERIALIZED ({SOME_ORDERS}) {sql}"),
     };
-    let cases = STATEMENTS.iter().map(|sql| (with_orders(sql), vec![Value::Text(format!("{ids:?}"))]));
+    let texts = [format!("{ids:?}"), format!("{{\"a\": [0, {ids:?}]}}")];
+    let cases = STATEMENTS.iter().map(|sql| (with_orders(sql), texts.clone().map(Value::Text).to_vec()));
     let rows =
         format!("SELECT pad FROM (VALUES {}) CROSS JOIN people ON id = column1", ["(?)"; 400].join(","));
     let cases = cases.chain([list, rows].map(|sql| (sql, ids.iter().copied().map(Value::Integer).collect())));

@@ -256,7 +256,8 @@ fn a_writer_that_finds_no_memory_to_wait_in_is_busy_when_its_own_timeout_says() 
 fn commits_that_wait_for_ids_keep_no_room_in_the_log() {
     let (server, token) = start_with_metrics();
     let db = server.open("ours/shop", &token).unwrap();
-    let side_tables = [0, 1, 2, 3, 4].map(|number| {
+    // A new table's window has room for four, and there are 135 writers.
+    let side_tables: [_; 34] = std::array::from_fn(|number| {
         db.run(&format!("CREATE TABLE side{number}(x)"));
         PageNo(db.value(&format!("SELECT rootpage FROM sqlite_schema WHERE name = 'side{number}'")))
     });

@@ -403,6 +403,8 @@ fn status_fails_while_a_change_to_the_keyring_has_not_been_taken_up() {
     eventually(|| server.command(&operator, "status").is_err_and(|why| why.contains("not well: keyring")));
     fs::write(&file, keys).unwrap();
     eventually(|| server.command(&operator, "status").is_ok());
+    let refusal = server.command(&server.keys.token("acme/*", "admin"), "status").unwrap_err();
+    assert!(refusal.contains("needs a token for all") && !refusal.contains("no server answers"), "{refusal}");
 }
 
 #[test]

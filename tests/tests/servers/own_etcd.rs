@@ -170,7 +170,8 @@ fn a_listed_address_that_leads_to_another_group_is_never_used() {
         eventually("etcd starts", || runtime.block_on(client.write(write())).is_ok());
     }
     let whose = |urls: [&str; 3]| {
-        let [client] = Etcd::several(&urls.join(","), false).unwrap();
+        let memo = pagefold_store::etcd::Memo { path: "no memo".into(), key: "key".into() };
+        let [client] = Etcd::several(&urls.join(","), Some(memo)).unwrap();
         runtime.block_on(client.get("whose".into()))
     };
     // So that the stranger answers first.

@@ -72,10 +72,59 @@ fn exact_ids_outlast_a_change_of_the_schema_and_a_crash_right_after_it() {
                 pagefold.start();
             }
             assert!(exact.iter().all(|table| !is_loose(&db, table)), "{change}");
-            assert!(is_loose(&db, "items") || crashes, "{change}");
+            assert!(is_loose(&db, "items"), "{change}");
             assert!(exact.iter().all(|table| chosen(&db).contains(table)), "{change}");
         }
     }
+}
+
+#[test]
+fn a_table_is_followed_through_steps_that_leave_it_neither_its_name_nor_its_root() {
+    for (more, crashes) in [("", true), ("ALTER TABLE old ADD note;", false)] {
+        let tables =
+            ["spare", "orders", "items"].map(|name| table(name, &format!("{} {name}_note,", KEYS[0])));
+        let (mut pagefold, db, _) = two_writers(&tables.concat());
+        pagefold.command(&CHOOSE);
+        let anew = "CREATE TABLE orders(n)";
+        db.run(&format!("DROP TABLE spare; ALTER TABLE orders RENAME TO old; {more} {anew}; VACUUM"));
+        if crashes {
+            pagefold.kill();
+            pagefold.start();
+        }
+        assert_eq!(["old", "orders", "items"].map(|it| is_loose(&db, it)), [false, false, true], "{more}");
+    }
+}
+
+#[test]
+fn a_table_is_not_taken_for_the_dropped_one_whose_name_it_gets_in_the_same_commit() {
+    let noted = |name| table(name, "") + &format!("ALTER TABLE {name} ADD note;");
+    let remake = noted("new") + "DROP TABLE archive; ALTER TABLE new RENAME TO archive;";
+    for (more, is_followed) in
+        [("ALTER TABLE archive ADD note; CREATE TABLE orders(n);", true), (&remake, false)]
+    {
+        let (pagefold, db, _) =
+            two_writers(&(table("items", KEYS[0]) + &noted("archive") + &table("orders", "")));
+        pagefold.command(&CHOOSE);
+        db.run(&format!("BEGIN; DROP TABLE archive; ALTER TABLE orders RENAME TO archive; {more} COMMIT"));
+        db.run("CREATE TABLE IF NOT EXISTS orders(n)");
+        // A loose id commits only once the list has been followed, and until then a writer may go by the old one.
+        is_loose(&db, "items");
+        assert_eq!(["archive", "items"].map(|it| is_loose(&db, it)), [false, is_followed], "{more}");
+    }
+}
+
+#[test]
+fn all_ids_are_exact_in_a_fork_that_lacks_the_schema_of_its_list() {
+    let (pagefold, db, _) = two_writers(&(table("sales", KEYS[0]) + &table("orders", KEYS[1])));
+    let version: i64 =
+        db.query_row("PRAGMA pagefold_version", [], |row| row.get::<_, String>(0)).unwrap().parse().unwrap();
+    db.run("DROP TABLE orders; ALTER TABLE sales RENAME TO orders; VACUUM");
+    pagefold.command(&CHOOSE);
+    pagefold.command(&["fork", "db", "copy", "--version", &version.to_string()]);
+    let copy = pagefold.open("copy");
+    assert!(!is_loose(&copy, "sales") && !is_loose(&copy, "orders"));
+    copy.run("PRAGMA pagefold_ids = 'loose --exact sales'");
+    assert!(!is_loose(&copy, "sales") && is_loose(&copy, "orders"));
 }
 
 #[test]

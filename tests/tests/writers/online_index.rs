@@ -1,4 +1,4 @@
-//! An index is built while others write its table.
+//! An index is built or dropped while others write its table.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -128,6 +128,36 @@ fn the_pages_that_an_index_has_staged_in_vain_are_free_in_every_copy_of_the_hist
     }
     pagefold.command(&["fork", "db", "copy"]);
     pagefold.open("copy").check();
+}
+
+/// The first index needs no staging, and the second has overflow pages. Others take the pages that leave either.
+#[test]
+fn a_dropped_index_frees_just_the_pages_that_it_has_when_it_commits() {
+    let mut pagefold = Pagefold::serve();
+    let mut db = table(&pagefold, "db", "");
+    db.run("CREATE TABLE visits(id INTEGER PRIMARY KEY AUTOINCREMENT, body); CREATE INDEX kept ON t(last)");
+    let changes = "DELETE FROM t WHERE id IN (SELECT id FROM t WHERE id > 1000 LIMIT 100);
+        INSERT INTO visits VALUES (NULL, randomblob(90000));
+        UPDATE t SET pad = randomblob(length(pad)) WHERE id BETWEEN 2000 AND 2030;
+        INSERT INTO t SELECT (SELECT max(id) FROM t) + id, hex(randomblob(9 * id)), 2, pad, 1, 0 FROM t WHERE id < 60";
+    for key in ["a", "a, pad, pad"] {
+        db.run(&format!("CREATE INDEX i ON t({key}); ANALYZE"));
+        let (other, (sender, outcome)) = (pagefold.open("db"), std::sync::mpsc::channel());
+        other.busy_timeout(Duration::from_secs(20)).unwrap();
+        db.commit_hook(Some(move || sender.send(other.execute_batch(changes)).is_err())).unwrap();
+        db.run("DROP INDEX i");
+        db.commit_hook(None::<fn() -> bool>).unwrap();
+        assert_eq!((Vec::from_iter(outcome.try_iter()), db.stat("conflicts")), (vec![Ok(())], 0), "{key}");
+        db.check();
+    }
+    beside_writers(&pagefold.uri("db"), move || {
+        (0..2).for_each(|_| db.run("CREATE INDEX i ON t(a, pad); DROP INDEX i"));
+        db.check();
+    });
+    pagefold.command(&["verify", "db"]);
+    pagefold.kill();
+    pagefold.start();
+    pagefold.command(&["verify", "db"]);
 }
 
 const ONLINE: &str = "PRAGMA pagefold_online_indexes";

@@ -1,4 +1,4 @@
-//! Quayline, a booking service: the main workload. `docs/workload.md` describes it.
+//! Quayline, a booking service: the main workload. `benchmarks/workloads/README.md` describes it.
 
 use std::time::Duration;
 

@@ -10,6 +10,8 @@ from django.db import connections
 from django.db.models.signals import post_migrate
 from django.dispatch import receiver
 
+from pagefold import _local
+
 #: They are ours, and not for `sqlite3.connect`.
 OPTIONS = ("ids", "exact_ids")
 
@@ -60,7 +62,7 @@ def _check(**_: object) -> list[checks.CheckMessage]:
 def _apply(using: str, **_: object) -> None:
     connection = connections[using]
     options = connection.settings_dict["OPTIONS"]
-    if not _is_ours(connection) or options.keys().isdisjoint(OPTIONS):
+    if not _is_ours(connection) or options.keys().isdisjoint(OPTIONS) or _local.FOLDER:
         return
     tables = _exact_tables(options)
     # One that has yet to be renamed would lose its exact ids.

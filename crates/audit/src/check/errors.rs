@@ -73,7 +73,7 @@ fn asks_for_doubtful_time(history: &History, transaction: &Transaction) -> bool 
         && history.transactions.iter().flat_map(|other| stamps(other)).all(|stamp| stamp.time != time)
 }
 
-/// Whether it is one of the three refusals of a time in docs/second-region.md, in the region that gives it.
+/// Whether it is one of the three refusals of a time in docs/recovery.md, in the region that gives it.
 fn is_beyond_its_region(history: &History, transaction: &Transaction, text: &str) -> bool {
     let Mode::AtTime(time) = transaction.request.mode else { return false };
     let (record, promotion) = (history.record, history.record.promotion.as_ref());

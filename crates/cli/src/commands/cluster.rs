@@ -60,9 +60,9 @@ struct PlanArgs {
     /// Add the machines, as new cells, to this configuration
     #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "data"])]
     extend: Option<PathBuf>,
-    /// The fewest machines in a cell
-    #[arg(long, value_name = "COUNT", default_value_t = Layout::CELL_SIZE)]
-    cell_size: usize,
+    /// The fewest machines in a cell [default: 30, or 16 if voters have two cores, or 11 if one]
+    #[arg(long, value_name = "COUNT")]
+    cell_size: Option<usize>,
 }
 
 #[derive(clap::Args)]

@@ -22,7 +22,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let exact = admin.ids(args.name.as_str())?.exact;
     if !exact.missing.is_empty() {
         output::warn(&[format!(
-            "every table has exact ids, since {} has gone; run `pagefold set {} ids loose --exact TABLE,TABLE` again",
+            "every table has exact ids, since it is not known what has become of {}; run `pagefold set {} ids loose --exact TABLE,TABLE` again",
             exact.missing.join(", "),
             args.name
         )]);

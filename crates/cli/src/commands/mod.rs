@@ -15,6 +15,7 @@ mod drop;
 mod export;
 mod follow;
 mod fork;
+mod gateway;
 mod gc;
 mod hold;
 mod hot;
@@ -56,6 +57,7 @@ pub enum Command {
     Node(node::Args),
     Status(status::Args),
     Doctor(doctor::Args),
+    Gateway(gateway::Args),
     Run(run::Args),
     Link(link::Args),
     Import(import::Args),
@@ -93,7 +95,7 @@ pub enum Command {
     Queries(queries::Args),
     Console(console::Args),
     Token(token::Args),
-    Bench(Box<bench::Args>),
+    Bench(bench::Args),
     Completions(completions::Args),
 }
 
@@ -109,6 +111,7 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Status(args) => status::run(args),
             Self::Doctor(args) => doctor::run(args),
+            Self::Gateway(args) => gateway::run(args),
             Self::Run(args) => run::run(args),
             Self::Link(args) => link::run(args),
             Self::Import(args) => import::run(args),
@@ -146,7 +149,7 @@ impl Command {
             Self::Queries(args) => queries::run(args),
             Self::Console(args) => console::run(args),
             Self::Token(args) => token::run(args),
-            Self::Bench(args) => bench::run(*args),
+            Self::Bench(args) => bench::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

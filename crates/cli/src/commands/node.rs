@@ -23,5 +23,5 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     daemon::prepare()?;
-    supervise(Plan::read(&args.config, args.security.insecure)?, &args.name, &args.security)
+    supervise(Plan::read(&args.config, args.security.guards.insecure)?, &args.name, &args.security)
 }

@@ -19,16 +19,11 @@ use rustix::process::geteuid;
 use super::link;
 use crate::{inherited, output};
 
-const PRELOAD: &str = "libpagefold_preload.so";
-
 /// The patterns that the home was chosen for. `PAGEFOLD_FILES` can't tell, since a `run` within this one may be given its own in that.
 const HOME_FOR: &str = "PAGEFOLD_FILES_HOME_FOR";
 
 /// What Capistrano and the tools that follow it call the link to the newest release.
 const RELEASE_LINK: &str = "current";
-
-/// Where the libraries may be, from the command's folder: in a build, and as a package installs them.
-const LIBRARY_FOLDERS: [&str; 2] = [".", "../lib/pagefold"];
 
 /// Run a program with Pagefold databases in place of its SQLite files
 ///
@@ -76,7 +71,7 @@ pub fn run(Args { files, looks_inside, never_asks, command }: Args) -> anyhow::R
     let cannot_run = || format!("cannot run {}", program.display());
     ensure_preloadable(&which::which(program).with_context(cannot_run)?).with_context(cannot_run)?;
 
-    let mut preload = preload_library()?.into_os_string();
+    let mut preload = crate::preload::library()?.into_os_string();
     if let Some(others) = env::var_os("LD_PRELOAD") {
         preload.extend([":".as_ref(), &*others]);
     }
@@ -224,22 +219,6 @@ fn link_to_working_directory() -> Option<PathBuf> {
         let is_link = !links.is_empty() && links.iter().all(|(link, _)| !link.starts_with("/proc"));
         given.is_absolute() && is_link && path == here
     })
-}
-
-fn preload_library() -> anyhow::Result<PathBuf> {
-    let command = env::current_exe()?;
-    let found = LIBRARY_FOLDERS
-        .iter()
-        .find_map(|folder| command.with_file_name(folder).join(PRELOAD).canonicalize().ok());
-    let path = found
-        .with_context(|| format!("{PRELOAD} is not beside {}; `cargo build` makes it", command.display()))?;
-    // The dynamic linker would only warn, and the program would write a local file.
-    ensure!(
-        !path.to_string_lossy().contains([' ', ':']),
-        "LD_PRELOAD cannot name {}; move it to a path with no space or colon",
-        path.display()
-    );
-    Ok(path)
 }
 
 /// Refuses a program in which the library could neither load the extension nor say that it has not.

@@ -1,4 +1,4 @@
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use pagefold_server::{
     CommitStores, Config, DiskCache, Examiner, Options, Places, Presents, RelayCount, Server,
 };
 use pagefold_store::{Cells, Embedded, Etcd, Objects, files, space};
+pub use pagefold_terminal::resolve;
 
 use super::machine_metrics;
 use super::status::of_health;
@@ -76,8 +77,7 @@ pub struct Args {
     /// The id from which to number this process's leases, so that the supervisor can revoke them once it has ended
     #[arg(long, env = "PAGEFOLD_FIRST_LEASE", hide = true, requires = "supervisor")]
     first_lease: Option<u64>,
-    // `RelayCount` says what `auto` gains, and why it is not yet the default.
-    /// Give each database that is in use this many relays, whatever its load; or with `auto`, as many as its load needs
+    /// Give each database that is in use this many relays, whatever its load; or with `auto`, as many as its load needs [default: auto]
     #[arg(long, value_name = "COUNT|auto", env = "PAGEFOLD_RELAYS", value_parser = relay_count)]
     relays: Option<RelayCount>,
     // 0 turns waiting off, so that a seeded test can pause a writer and validation meets more collisions. No
@@ -125,11 +125,6 @@ fn turn_lease(text: &str) -> anyhow::Result<Duration> {
         |lease: &Duration| lease.is_zero() || (shortest..=Duration::from_secs(60)).contains(lease);
     let lease = humantime::parse_duration(text).ok().filter(is_usable);
     lease.with_context(|| format!("write 0, or a time from {shortest:?} to a minute, such as 200ms"))
-}
-
-pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
-    let resolved = address.to_socket_addrs().ok().and_then(|mut all| all.next());
-    resolved.context("write a host and a port, such as 127.0.0.1:7433")
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -203,7 +198,7 @@ impl Args {
             etcd: self.etcd.clone(),
             is_etcd_supervised: self.etcd_is_supervised,
             packs: self.packs.clone().or_else(|| data.join("packs").to_str().map(Into::into)),
-            certificate: self.security.tls_cert.clone(),
+            certificate: self.security.guards.tls_cert.clone(),
             data,
         }
     }
@@ -297,7 +292,10 @@ impl Args {
         let commits = if self.etcd.is_empty() {
             CommitStores::Given(vec![Arc::new(Embedded::open(&self.data.join("commits"))?)])
         } else {
-            CommitStores::Etcd { urls: self.etcd.clone(), is_supervised: self.etcd_is_supervised }
+            CommitStores::Etcd {
+                urls: self.etcd.clone(),
+                memos: (!self.etcd_is_supervised).then(|| self.data.clone()),
+            }
         };
         let packs = match &self.packs {
             Some(locations) => Cells::open(locations, self.home, options.locator.clone())?,

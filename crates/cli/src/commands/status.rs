@@ -1,5 +1,5 @@
 use anyhow::{Context, Result, ensure};
-use pagefold_client::{Admin, NodeStatus};
+use pagefold_client::{Admin, Error, NodeStatus};
 use pagefold_cluster::{Health, survey};
 use serde_json::{Value, json};
 
@@ -36,7 +36,10 @@ pub fn row(it: &NodeStatus) -> Value {
 /// The servers know each other and whether the stores answer. Only a supervisor knows the replicas,
 /// and which servers are missing.
 pub fn seen_by_servers(admin: &Admin) -> Result<Vec<NodeStatus>> {
-    let status = admin.status().context("no server answers; --supervisor asks a machine's supervisor why")?;
+    let status = match admin.status() {
+        Err(denial @ Error::Denied(_)) => return Err(denial.into()),
+        other => other.context("no server answers; --supervisor asks a machine's supervisor why")?,
+    };
     let mut nodes = status.nodes;
     match status.supervisor.as_deref().map(supervised) {
         None => {}
@@ -45,7 +48,16 @@ pub fn seen_by_servers(admin: &Admin) -> Result<Vec<NodeStatus>> {
             nodes.retain(|node| {
                 node.healthy || !rest.iter().any(|it| it.role == "retired" && it.address == node.name)
             });
-            nodes.extend(rest.into_iter().map(of_health).filter(|it| it.role != "server" || !it.healthy));
+            for node in rest.into_iter().filter(|it| it.role != "server" || it.trouble.is_some()) {
+                match nodes.iter_mut().find(|it| node.role == "server" && it.name == node.address) {
+                    Some(same) => {
+                        let trouble = node.trouble.unwrap_or_default();
+                        same.detail += &format!("; its supervisor says of {}: {trouble}", node.name);
+                        same.healthy = false;
+                    }
+                    None => nodes.push(of_health(node)),
+                }
+            }
         }
         Some(Err(why)) => nodes.push(NodeStatus {
             name: "supervisor".into(),

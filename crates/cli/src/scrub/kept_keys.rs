@@ -9,7 +9,7 @@ use pagefold_format::{Timestamp, words};
 use super::dividers;
 
 /// With a purge every day, the oldest version has the keys of the rows that were deleted since the purge before it. The
-/// next day's erases those, which is within the deadline of docs/erasure.md.
+/// next day's erases those, which is within the deadline of docs/history.md.
 const NEXT_PURGE: Duration = Duration::from_secs(25 * 3600);
 const MOST_ATTEMPTS: usize = 4;
 

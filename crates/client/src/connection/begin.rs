@@ -23,7 +23,6 @@ const TENTATIVE: WriterHints = WriterHints { losses: 0, alone: false, tentative:
 /// A transaction that may only read waits no longer than this for a change of the schema.
 const LONGEST_WAIT_FOR_SCHEMA: Duration = Duration::from_millis(500);
 
-const MANY_DATABASES: usize = 16;
 const MIGRATION_HEADROOM: u32 = 1024;
 const HEADROOM_FACTOR: u32 = 32;
 const MOST_HEADROOM_PAGES: u32 = 1 << 15;
@@ -346,7 +345,7 @@ impl Connection {
     /// Whether the process uses a few trees in each of many databases, and gets each root along with the pages below it.
     fn fetches_roots_as_needed(&self) -> bool {
         let process = &self.session.process;
-        process.cache.database_count() >= MANY_DATABASES && process.key_models.has_learned()
+        process.has_many_databases() && process.key_models.has_learned()
     }
 
     fn first_lookups(&mut self, seen: Version) -> Vec<Lookup> {

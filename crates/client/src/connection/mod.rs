@@ -16,7 +16,7 @@ use pagefold_transaction::{FileState, Idle, Plan, RowTransaction, Start, Transac
 use crate::advice::{Opening, TransactionAdvice};
 use crate::busy::{BusyWait, NoWait};
 use crate::context::{Reservation, TransactionContext};
-use crate::net::{Hindrance, Remote};
+use crate::net::{Departure, Hindrance, Remote};
 use crate::session::ClientSession;
 use crate::{At, BusyHandler, Client, Error, Purpose, Statements, Stats, fill_standard_streams};
 
@@ -233,7 +233,8 @@ impl Connection {
                 context.advice.rows.learn(context.session, file, rows);
             }
             context.session.remote.pin_snapshot(fixed.then_some(file.snapshot().version));
-            context.session.fallbacks.report_if_due(&mut context.session.remote);
+            let ClientSession { fallbacks, remote, process, .. } = context.session;
+            fallbacks.report_if_due(remote, || process.departure_of_reports());
         }
         context.release_turn();
         match keeps_cache {
@@ -310,6 +311,11 @@ impl Connection {
         Ok(())
     }
 
+    /// Says that it did not begin with `BEGIN IMMEDIATE`, so that the process's other transactions may turn to writing too.
+    pub fn note_unannounced_write(&self) {
+        self.own_session().inspect(|session| session.process.write_predictor.note_unannounced_write());
+    }
+
     /// Says that the open transaction is about to write much of the database.
     pub fn expect_bulk(&mut self) {
         if let Some((_, mut context)) = self.active() {
@@ -384,6 +390,10 @@ impl Connection {
         let ready = file.status().check();
         let (transaction, mut context) = self.require_active()?;
         let plan = ready.and_then(|()| Plan::new(transaction, &mut context));
+        if context.session.process.has_many_databases() {
+            // The next request over this link may be far off.
+            context.session.fallbacks.report_if_due(&mut context.session.remote, || Departure::WithNext);
+        }
         let result =
             plan.and_then(|plan| context.save(transaction, plan, busy_handler)).inspect_err(|error| {
                 context.note_failure(transaction, error);
@@ -538,7 +548,9 @@ impl Connection {
     /// Tells the owner what its statements have cost, if that can be done at once.
     pub fn report_costs(&mut self, costs: crate::usage::Costs) {
         if self.session.process.is_current() {
-            self.session.remote.tell(&Request::ReportCosts(costs));
+            self.session
+                .remote
+                .tell_by(&Request::ReportCosts(costs), self.session.process.departure_of_reports());
         }
     }
 
@@ -588,7 +600,9 @@ impl Drop for Connection {
     fn drop(&mut self) {
         self.end();
         if self.session.process.is_current() {
-            self.session.fallbacks.report(&mut self.session.remote);
+            self.session
+                .fallbacks
+                .report(&mut self.session.remote, self.session.process.departure_of_reports());
         }
         if self.fixed && self.session.process.is_current() {
             self.session.remote.pin_snapshot(None);

@@ -17,7 +17,7 @@ use pagefold_protocol::stopwatch::{Dated, Reading};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, Batch, Changes, Commit, Fetched, Request, Snapshot,
 };
-use pagefold_transaction::{Conversion, EntryMaker, FileState, IndexBuild, Parcel, Plan, Saved, Transaction};
+use pagefold_transaction::{Conversion, FileState, OnlineChange, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
 use super::upload::Upload;
@@ -170,12 +170,10 @@ impl TransactionContext<'_> {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Option<Saved>, Error> {
         self.advice.turn.is_committing = true;
-        let makers = match self.reservation.is_held {
-            true => Vec::new(),
-            false => plan.online_indexes(transaction.file(), self)?,
-        };
+        let online = if self.reservation.is_held { None } else { plan.online_change(transaction, self)? };
+        let online = online.as_ref();
         // Which pages an index has is settled only as it catches up.
-        let pack = |plan: &mut Plan, transaction: &mut Transaction, this: &mut Self| match makers.is_empty() {
+        let pack = |plan: &mut Plan, transaction: &mut Transaction, this: &mut Self| match online.is_none() {
             true => plan.pack(transaction, this),
             false => Ok(Some(Parcel::default())),
         };
@@ -189,7 +187,7 @@ impl TransactionContext<'_> {
             Attempts { wait_for_room: WaitForRoom::default(), life: network.timeout.saturating_mul(2) };
         let mut holders_wait = None;
         loop {
-            let outcome = self.attempt(transaction, plan, &parcel, &makers, &mut attempts, busy_handler)?;
+            let outcome = self.attempt(transaction, plan, &parcel, online, &mut attempts, busy_handler)?;
             let wait_for_room = &mut attempts.wait_for_room;
             let was_cut_off = matches!(
                 outcome,
@@ -200,11 +198,13 @@ impl TransactionContext<'_> {
             let may_retry = match outcome {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.session.stats.commits += 1;
-                    self.session.stats.online_indexes += makers.len() as u64;
+                    if let Some(OnlineChange::Build(makers)) = online {
+                        self.session.stats.online_indexes += makers.len() as u64;
+                    }
                     self.session.stats.count_changes(&plan.rows().changes);
                     cache::count_commit(self.session.remote.database());
                     self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
-                    let has_online_indexes = !makers.is_empty();
+                    let has_online_indexes = online.is_some();
                     return Ok(Some(Saved { snapshot, altered, read_no_stale_page, has_online_indexes }));
                 }
                 Outcome::Answered(Answer::Lost(loss)) => {
@@ -212,7 +212,7 @@ impl TransactionContext<'_> {
                 }
                 Outcome::Answered(Answer::NotSaved(epoch)) => {
                     // A new owner says so only after the whole upload, which was no time without service.
-                    if epoch > self.session.epoch && (!parcel.staged.is_empty() || !makers.is_empty()) {
+                    if epoch > self.session.epoch && (!parcel.staged.is_empty() || online.is_some()) {
                         retries.iter_mut().for_each(Deadline::skip);
                     }
                     self.session.epoch = epoch;
@@ -251,7 +251,7 @@ impl TransactionContext<'_> {
         transaction: &mut Transaction,
         plan: &mut Plan,
         parcel: &Parcel,
-        makers: &[EntryMaker],
+        online: Option<&OnlineChange>,
         Attempts { wait_for_room, life }: &mut Attempts,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
@@ -259,19 +259,15 @@ impl TransactionContext<'_> {
         let id = self.session.process.commit_id();
         let began = Instant::now();
         let mut sequences = plan.sequences().cloned();
-        let staged = match makers.is_empty() {
-            false => {
-                let mut build = IndexBuild::new(makers, plan, transaction, self)?;
-                match self.stage_index(&mut build, id, wait_for_room.has_paused) {
-                    Ok(batches) => {
-                        let rest = build.finish(self)?;
-                        sequences = rest.sequences;
-                        Ok((batches, Some(rest.discarded), rest.footprint, rest.writes))
-                    }
-                    Err(interruption) => Err(interruption),
-                }
+        let staged = match online {
+            Some(change) => {
+                let staged = self.stage_online(change, plan, transaction, id, wait_for_room.has_paused)?;
+                staged.map(|(batches, rest)| {
+                    sequences = rest.sequences;
+                    (batches, rest.discarded, rest.footprint, rest.writes)
+                })
             }
-            true => {
+            None => {
                 let (file, footprint) = (transaction.file(), plan.footprint().clone());
                 let request = |batch: Batch| {
                     let numbers = batch.pages.iter().map(|(number, _)| *number);
@@ -298,14 +294,14 @@ impl TransactionContext<'_> {
         };
         let (file, epoch, seen) = (transaction.file(), self.session.epoch, self.session.seen());
         let mut replaced: PageSet = writes.iter().map(|(number, _)| number.0).collect();
-        replaced.extend(footprint.freed.iter().take_while(|_| batches == 0));
+        replaced.extend(footprint.freed.iter().take_while(|_| batches == 0 && online.is_none()));
         replaced -= &footprint.allocated;
         // An index that has caught up has had its sequences made anew, from a later version.
-        sequences.iter().filter(|_| !makers.is_empty()).for_each(|used| replaced -= &used.pages);
+        sequences.iter().filter(|_| online.is_some()).for_each(|used| replaced -= &used.pages);
         let conditions = Conditions {
             rows: plan.rows().clone(),
             sequences: sequences.map(Box::new),
-            is_exclusive: self.reservation.is_insisted_on && discarded.is_none(),
+            is_exclusive: self.reservation.is_insisted_on && online.is_none(),
             discarded: discarded.map(Box::new),
             bases: file.read_set().bases(replaced.iter().map(PageNo)),
         };

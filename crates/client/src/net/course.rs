@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use pagefold_protocol::transaction::{CourseNo, HeldLock, Request};
 
@@ -15,6 +16,9 @@ use super::relays::Way;
 use super::route::{Inquiry, Route};
 use super::{Deadline, Network};
 use crate::{Error, lock};
+
+/// Relays that lack an owner are waited for this long, and longer only while the owner is silent to this process too.
+const TO_TRUST_RELAYS: Duration = Duration::from_secs(1);
 
 pub struct Course {
     pub route: Arc<Route>,
@@ -83,7 +87,7 @@ impl Course {
         }
         let choice = relays.choose(network, state.relay.as_ref());
         // A new owner waits only so long for the holder of a lock.
-        if choice.is_pending() && !network.heartbeat.keeps_lock_in(self.route.id) {
+        if choice.is_pending() && !network.heartbeat.keeps_lock_in(self.route.id) && self.may_await_relays() {
             drop(state);
             relays.await_news();
             outages[0].note_waiting();
@@ -94,6 +98,19 @@ impl Course {
         let relay = way.as_ref().and_then(|way| Some(way.via.as_ref()?.relay.clone()));
         state.turn_to(relay);
         Poll::Ready(Ok(way))
+    }
+
+    /// Hundreds of processes that looked for a new owner themselves would swamp it, just as its relays attach. But it may be only
+    /// the relays that are cut off.
+    fn may_await_relays(&self) -> bool {
+        let since = self.route.relays.detached_since().filter(|it| it.elapsed() >= TO_TRUST_RELAYS);
+        since.is_none_or(|since| {
+            self.route.current().is_some_and(|link| {
+                link.read_pending();
+                link.look_after(Some(self.route.id), since);
+                link.heard() <= since
+            })
+        })
     }
 
     /// Its link.

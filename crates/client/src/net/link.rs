@@ -21,7 +21,7 @@ use serde::Serialize;
 use super::background;
 use super::health::Health;
 use super::meeting::Meeting;
-use super::wire::Wire;
+use super::wire::{Departure, Wire};
 use crate::lock;
 
 const MOST_PENDING_READS: usize = 64;
@@ -188,14 +188,25 @@ impl Link {
         is_replaced: &dyn Fn() -> bool,
     ) -> Result<usize, FrameError> {
         let frame = self.encode(id, request)?;
-        self.write(&frame, is_replaced);
+        self.write(&frame, Departure::Now, is_replaced);
         Ok(frame.len())
     }
 
     /// Sends small requests that need no answer, in one write.
     pub fn tell_all(&self, requests: impl Iterator<Item = Request>) {
+        self.tell_all_by(requests, Departure::Now);
+    }
+
+    pub fn tell_all_by(&self, requests: impl Iterator<Item = Request>, departure: Departure) {
         let frames = requests.flat_map(|it| self.encode(frame::ONE_WAY, &it).expect("it fits in a frame"));
-        self.write(&Vec::from_iter(frames), &|| false);
+        self.write(&Vec::from_iter(frames), departure, &|| false);
+    }
+
+    /// Sends one of any size, and returns its length.
+    pub fn tell(&self, request: &Request<impl Step>, departure: Departure) -> Result<usize, FrameError> {
+        let frame = self.encode(frame::ONE_WAY, request)?;
+        self.write(&frame, departure, &|| false);
+        Ok(frame.len())
     }
 
     fn encode(&self, id: u32, request: &Request<impl Step>) -> Result<Vec<u8>, FrameError> {
@@ -205,8 +216,8 @@ impl Link {
         }
     }
 
-    fn write(&self, frames: &[u8], is_replaced: &dyn Fn() -> bool) {
-        if let Err(error) = self.wire.write(frames, is_replaced) {
+    fn write(&self, frames: &[u8], departure: Departure, is_replaced: &dyn Fn() -> bool) {
+        if let Err(error) = self.wire.write(frames, departure, is_replaced) {
             self.fail(&error.to_string());
         }
     }

@@ -6,7 +6,7 @@ use pagefold_protocol::frame::{self, Decoder, FrameError};
 use pagefold_protocol::identity::{Identity, Introduction};
 use pagefold_protocol::{Answer, ProtocolVersion, Response};
 
-use super::wire::Wire;
+use super::wire::{Departure, Wire};
 
 /// A socket on which the client has introduced itself, and has said nothing else.
 pub struct Meeting {
@@ -17,7 +17,7 @@ pub struct Meeting {
 
 impl Meeting {
     pub fn start(wire: Wire, shown: Introduction) -> io::Result<Self> {
-        wire.write(&frame::greeting_with(&shown), &|| false)?;
+        wire.write(&frame::greeting_with(&shown), Departure::Now, &|| false)?;
         Ok(Self { wire, decoder: Decoder::default(), shown })
     }
 

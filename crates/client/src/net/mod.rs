@@ -64,6 +64,7 @@ pub use remote::{Hindrance, Outcome, Remote, Retry};
 pub use socket::take_inherited_sockets;
 pub use stack::on_enough_stack;
 pub use touch::Touch;
+pub use wire::Departure;
 
 /// "A moment": the longest that one step of any wait blocks. It is fixed, because changing a socket's would cost a system call.
 const SLICE: Duration = Duration::from_millis(40);

@@ -21,7 +21,7 @@ use pagefold_protocol::{Handle, Request, transaction};
 use super::background;
 use super::course::Course;
 use super::route::Route;
-use super::{Network, Remote};
+use super::{Departure, Network, Remote};
 use crate::lock;
 
 const RENEW_EVERY: Duration = Duration::from_secs(2);
@@ -127,7 +127,7 @@ fn run(network: &Weak<Network>) {
         let Some(mut due) = network.open_snapshots.due(&network) else { return };
         let start = |rounds: Vec<Round>| {
             let network = network.clone();
-            background::spawn(move || rounds.into_iter().for_each(|round| round.send(&network)))
+            background::spawn(move || send(rounds, &network))
         };
         // These wait for no answer, so one thread does for any number.
         let unpinned = Vec::from_iter(due.extract_if(|_, it| it.renewals.is_empty()).map(|(_, round)| round));
@@ -144,18 +144,20 @@ fn run(network: &Weak<Network>) {
     }
 }
 
-impl Round {
-    fn send(self, network: &Arc<Network>) {
+fn send(rounds: Vec<Round>, network: &Arc<Network>) {
+    let mut settled = Vec::new();
+    for round in rounds {
         // A renewal that came after the end would keep the snapshot for nobody.
-        for renewal in self.renewals.into_iter().filter(|it| network.open_snapshots.is_wanted(it)) {
+        for renewal in round.renewals.into_iter().filter(|it| network.open_snapshots.is_wanted(it)) {
             Remote::renew(network.clone(), renewal.course, renewal.pin, renewal.snapshot);
         }
-        if let Some(route) = self.settled {
-            let end =
-                Request::Transaction(route.id, Handle::PROCESS, transaction::Request::End { blamed: None });
-            for link in route.relays.links().into_iter().chain(route.current()) {
-                link.tell_all([end.clone()].into_iter());
-            }
+        if let Some(route) = round.settled {
+            settled.extend(route.relays.links().into_iter().chain(route.current()).map(|it| (it, route.id)));
         }
+    }
+    settled.sort_unstable_by_key(|(link, _)| Arc::as_ptr(link));
+    for same in settled.chunk_by(|one, other| Arc::ptr_eq(&one.0, &other.0)) {
+        let end = |id| Request::Transaction(id, Handle::PROCESS, transaction::Request::End { blamed: None });
+        same[0].0.tell_all_by(same.iter().map(|(_, id)| end(*id)), Departure::WithNext);
     }
 }

@@ -20,8 +20,8 @@ use super::repeats::Repeats;
 use super::{Lineage, Network, background};
 use crate::lock;
 
-/// While its relays look for a new owner, a process waits this long for them. Then it looks itself.
-const TO_FAIL_OVER: Duration = Duration::from_secs(1);
+/// While its relays look for a new owner, a process waits up to this long for them, which outlasts any lease. Then it looks itself.
+const TO_FAIL_OVER: Duration = Duration::from_millis(2500);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A list that no server has repeated for so long is out of date.
 const LIST_LASTS: Duration = RelayList::REPEATED_EVERY.saturating_mul(3);
@@ -123,7 +123,7 @@ impl Relays {
             return Poll::Ready(None);
         }
         let state = lock(&self.state);
-        let (mut best, mut is_failing_over) = (None::<((usize, bool), Way)>, false);
+        let (mut best, mut is_failing_over) = (None::<((bool, usize, bool), Way)>, false);
         for relay in wanted(&state.ranked) {
             let Some(way) = self.way_if_ready(relay) else {
                 is_failing_over |= awaits_owner(relay.condition());
@@ -131,7 +131,10 @@ impl Relays {
                 continue;
             };
             let is_own = own.is_some_and(|own| Arc::ptr_eq(own, relay));
-            let cost = (way.link.calls() + if is_own { 0 } else { WORTH_A_CHANGE }, is_own);
+            // One thread may be waiting for a relay that has stopped. The rest must not all join it before that is found out.
+            let calls = way.link.calls();
+            let is_quiet = calls > 0 && way.link.heard().elapsed() > self.repeats.wait();
+            let cost = (is_quiet, calls + if is_own { 0 } else { WORTH_A_CHANGE }, is_own);
             if best.as_ref().is_none_or(|(least, _)| cost < *least) {
                 best = Some((cost, way));
             }
@@ -148,6 +151,15 @@ impl Relays {
             None if is_failing_over => Poll::Pending,
             way => Poll::Ready(way),
         }
+    }
+
+    /// Since when a relay has lacked an owner, if one is still being waited for.
+    pub fn detached_since(&self) -> Option<Instant> {
+        let since = |relay: &Arc<Relay>| match relay.condition() {
+            condition @ Condition::Detached(since) if awaits_owner(condition) => Some(since),
+            _ => None,
+        };
+        lock(&self.state).ranked.iter().filter_map(since).min()
     }
 
     /// Waits a moment for a relay to become ready.

@@ -1,13 +1,14 @@
 //! A socket to a server, with or without TLS.
 
-use std::io::{self, ErrorKind, Read, Write};
-use std::net::Shutdown;
+use std::io::{self, ErrorKind, Write};
+use std::net::{Shutdown, TcpStream};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use pagefold_access::tls::Session;
 use pagefold_protocol::frame::{self, Decoder};
 use pagefold_protocol::{Request, Token};
+use rustix::buffer::{Buffer, spare_capacity};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
@@ -19,6 +20,15 @@ use crate::lock;
 pub const WRITE_SLICE: Duration = Duration::from_millis(150);
 /// How long a server may take no bytes at all.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// When bytes leave.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Departure {
+    Now,
+    /// In one packet with the next that leave now, or else after about 0.2 s. A packet and its wake-up cost a server more than
+    /// a notice does.
+    WithNext,
+}
 
 /// One thread may read while others write.
 pub struct Wire {
@@ -35,17 +45,26 @@ impl Wire {
     /// Call it only once the server has answered. If the URL says no TLS by mistake, that keeps the token from being exposed.
     pub fn show_token(&self, token: Token) -> io::Result<()> {
         let request = <Request>::Authenticate(token);
-        self.write(&frame::encode(frame::ONE_WAY, &request).map_err(io::Error::other)?, &|| false)
+        self.write(
+            &frame::encode(frame::ONE_WAY, &request).map_err(io::Error::other)?,
+            Departure::Now,
+            &|| false,
+        )
     }
 
     /// Whenever the server takes no bytes for a while, this asks `is_replaced`, which must not wait for anything.
-    pub fn write(&self, bytes: &[u8], is_replaced: &dyn Fn() -> bool) -> io::Result<()> {
+    pub fn write(
+        &self,
+        bytes: &[u8],
+        departure: Departure,
+        is_replaced: &dyn Fn() -> bool,
+    ) -> io::Result<()> {
         let _writing = lock(&self.writing);
         let ciphertext = self.session.as_ref().map(|session| lock(session).encrypt(bytes)).transpose()?;
         let (mut left, mut stalled) = (ciphertext.as_deref().unwrap_or(bytes), Duration::ZERO);
         while !left.is_empty() {
             let began = Instant::now();
-            match self.socket.get()?.write(left) {
+            match write_some(self.socket.get()?, left, departure) {
                 Ok(count) => (left, stalled) = (&left[count..], Duration::ZERO),
                 Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
                     // A signal cuts a slice short, and a pause of this process is not the server's fault.
@@ -68,9 +87,9 @@ impl Wire {
             return Ok(count > 0);
         };
         // Not on the stack, which is the application's and may be small.
-        let mut ciphertext = vec![0; 16 << 10];
-        let count = self.read_some(&mut ciphertext)?;
-        lock(session).open(&ciphertext[..count], |plain| decoder.extend(plain))?;
+        let mut ciphertext = Vec::with_capacity(16 << 10);
+        let count = self.read_some(spare_capacity(&mut ciphertext))?;
+        lock(session).open(&ciphertext, |plain| decoder.extend(plain))?;
         Ok(count > 0)
     }
 
@@ -108,12 +127,49 @@ impl Wire {
         let _ = socket.shutdown(Shutdown::Both);
     }
 
-    fn read_some(&self, buffer: &mut [u8]) -> io::Result<usize> {
+    fn read_some(&self, buffer: impl Buffer<u8, Output = usize>) -> io::Result<usize> {
         let quiet = [ErrorKind::WouldBlock, ErrorKind::TimedOut, ErrorKind::Interrupted];
-        match self.socket.get()?.read(buffer) {
+        match recv(self.socket.get()?, buffer, RecvFlags::empty())
+            .map(|(count, _)| count)
+            .map_err(io::Error::from)
+        {
             Ok(0) => Err(io::Error::other("the server closed it")),
             Err(error) if quiet.contains(&error.kind()) => Ok(0),
             result => result,
         }
+    }
+}
+
+fn write_some(mut socket: &TcpStream, bytes: &[u8], departure: Departure) -> io::Result<usize> {
+    match departure {
+        #[cfg(target_os = "linux")]
+        Departure::WithNext => {
+            use rustix::net::{SendFlags, send};
+            Ok(send(socket, bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?)
+        }
+        _ => socket.write(bytes),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn bytes_that_wait_for_the_next_keep_their_order_and_leave_though_none_follow() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (wire, (mut server, _)) =
+            (Wire::new(Socket::new(socket).unwrap(), None), listener.accept().unwrap());
+        for (byte, departure) in [(1, Departure::WithNext), (2, Departure::Now), (3, Departure::WithNext)] {
+            wire.write(&[byte], departure, &|| false).unwrap();
+        }
+        let mut received = [0; 3];
+        server.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        server.read_exact(&mut received).unwrap();
+        assert_eq!(received, [1, 2, 3]);
     }
 }

@@ -77,7 +77,7 @@ fn leaves<'a>(
     from: PageNo,
     direction: Direction,
 ) -> impl Iterator<Item = (PageNo, usize)> {
-    Walk::pages(sight, from, direction).filter_map(|step| match step {
+    Walk::pages(sight, from, direction).trusting().filter_map(|step| match step {
         Step::Page { kind: Some(Kind::Interior(_)), .. } | Step::Row(_) => None,
         Step::Page { number, depth, .. } => Some((number, depth)),
     })

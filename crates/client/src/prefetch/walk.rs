@@ -96,6 +96,10 @@ pub struct Walk<'a> {
     frames: Vec<Frame>,
     direction: Direction,
     has_rows: bool,
+    /// All leaves are equally deep. So once one has been seen, the others need not be parsed.
+    leaves: Option<(usize, Kind)>,
+    /// Whether they are then all taken to be at hand.
+    is_trusting: bool,
     steps: usize,
 }
 
@@ -114,7 +118,12 @@ impl<'a> Walk<'a> {
         });
         let mut frames: Vec<_> = frames.collect();
         frames.reverse();
-        Self { sight, frames, direction, has_rows: false, steps: 0 }
+        Self { sight, frames, direction, has_rows: false, leaves: None, is_trusting: false, steps: 0 }
+    }
+
+    /// The same, for one who does not care which of the leaves are at hand.
+    pub fn trusting(self) -> Self {
+        Self { is_trusting: true, ..self }
     }
 
     /// The rows beyond one. It ends at the first page that is not at hand.
@@ -134,9 +143,17 @@ impl<'a> Walk<'a> {
     }
 
     fn enter(&mut self, number: PageNo) -> Step {
-        let (depth, page) = (self.frames.len(), self.sight.page(number));
+        let depth = self.frames.len();
+        if let Some((_, kind)) = self.leaves.filter(|(usual, _)| *usual == depth && !self.has_rows) {
+            let is_at_hand = self.is_trusting || (self.sight.at_hand)(number).is_some();
+            return Step::Page { number, depth, kind: is_at_hand.then_some(kind) };
+        }
+        let page = self.sight.page(number);
         let found = page.as_ref().map(|page| node(number, page));
         let kind = found.map(|node| node.kind());
+        if let Some(leaf @ Kind::Leaf(_)) = kind {
+            self.leaves = Some((depth, leaf));
+        }
         if let (Some(node), Some(page)) = (found, &page)
             && (node.is_interior() || self.has_rows)
             && depth < DEEPEST

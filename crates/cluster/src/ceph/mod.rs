@@ -37,6 +37,9 @@ use crate::{files, process};
 
 const ASK_LIMIT: Duration = Duration::from_secs(8);
 const SETUP_LIMIT: Duration = Duration::from_secs(120);
+const FEW_CORES: usize = 2;
+/// Five programs then weigh as much as one thread, and one still ends within [`ASK_LIMIT`] on a core that is full.
+const NICENESS: &str = "7";
 
 /// Writes the `ceph.conf` that a machine's daemons and tools read, if it runs any.
 pub fn configure(cell: Cell, machine: &Machine) -> Result<()> {
@@ -93,16 +96,30 @@ fn settings(machine: &Machine) -> PathBuf {
     machine.data.join("ceph.conf")
 }
 
-/// One of Ceph's programs, set up for this cluster.
+/// One of Ceph's programs for which no request waits.
+///
+/// Most are in Python, and each check of a cell starts several at once. On a small machine they give way to the server and etcd.
 fn program(node: &Node, name: &str) -> Command {
-    let mut command = process::command(name);
+    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() > FEW_CORES) {
+        return for_cluster(node, process::command(name));
+    }
+    let mut command = process::command("nice");
+    command.args(["-n", NICENESS, name]);
+    for_cluster(node, command)
+}
+
+fn for_cluster(node: &Node, mut command: Command) -> Command {
     command.env("CEPH_CONF", settings(node.machine())).env_remove("CEPH_ARGS");
     command
 }
 
 /// One of Ceph's daemons, kept in the foreground and to the node's own address and ports.
 fn daemon(node: &Node, name: &str) -> Command {
-    let mut command = program(node, name);
+    let mut command = if node.me.role == Role::Mgr {
+        program(node, name)
+    } else {
+        for_cluster(node, process::command(name))
+    };
     // Some of its paths must be relative. A server's are relative to where its supervisor was started.
     command.current_dir(&node.machine().data);
     command.arg("--foreground").stdout(process::log_to(&node.log()));

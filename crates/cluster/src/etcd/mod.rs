@@ -5,6 +5,7 @@
 
 mod comparison;
 mod frames;
+pub mod funnels;
 pub mod generation;
 mod identity;
 pub mod kept;
@@ -17,6 +18,7 @@ mod snapshots;
 pub mod steal;
 mod store;
 mod structure;
+mod stuck_leader;
 mod wal;
 
 use std::convert::Infallible;
@@ -75,11 +77,12 @@ const BROKEN_STORE: &str = "the pages of its store are damaged, so it needs the 
 pub struct Member {
     trial: Mutex<Trial>,
     supervised_since: Instant,
+    stuck_leader: stuck_leader::Watch,
 }
 
 impl Default for Member {
     fn default() -> Self {
-        Self { trial: Mutex::default(), supervised_since: Instant::now() }
+        Self { trial: Mutex::default(), supervised_since: Instant::now(), stuck_leader: Default::default() }
     }
 }
 
@@ -183,6 +186,11 @@ impl Service for Member {
             slow_disk::keep_lead_on_a_quick_disk(node)
         )
         .0
+    }
+
+    async fn until_in_the_way(&self, node: &Node) -> &'static str {
+        self.stuck_leader.until_found(node).await;
+        "it led its group, and its entries reached neither of the others"
     }
 
     async fn tend(&self, node: &Node) -> Infallible {

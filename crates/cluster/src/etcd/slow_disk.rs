@@ -15,8 +15,8 @@ use super::{client, hand_over};
 use crate::node::Node;
 
 const MEASURE_FOR: Duration = Duration::from_secs(1);
-/// Or for this long, if that shows enough flushes. Commits pile up meanwhile.
-const MEASURE_BRIEFLY_FOR: Duration = Duration::from_millis(250);
+/// The members are compared after each of these parts of that time, since commits pile up meanwhile.
+const STEPS: u32 = 8;
 /// How often a busy leader is timed with a read, which waits for the flush under way.
 const READ_EVERY: Duration = Duration::from_millis(100);
 /// A group that has made so many writes since the last look is busy.
@@ -69,16 +69,19 @@ pub async fn keep_lead_on_a_quick_disk(node: &Node) -> Infallible {
 async fn make_way(node: &Node) -> Result<()> {
     let member = client(node, &node.me)?;
     let peers = Vec::from_iter(node.plan.peers(&node.me));
+    let others = peers.iter().map(|peer| client(node, peer)).collect::<Result<Vec<_>>>()?;
     loop {
         until_slow_as_leader(&member).await?;
-        let read_all = async || {
-            let theirs = try_join_all(peers.iter().map(async |peer| Flushes::of(&client(node, peer)?).await));
-            tokio::try_join!(Flushes::of(&member), theirs)
-        };
+        let read_all =
+            async || tokio::try_join!(Flushes::of(&member), try_join_all(others.iter().map(Flushes::of)));
         let (own_before, theirs_before) = read_all().await?;
-        for pause in [MEASURE_BRIEFLY_FOR, MEASURE_FOR - MEASURE_BRIEFLY_FOR] {
-            sleep(pause).await;
+        for _ in 0..STEPS {
+            sleep(MEASURE_FOR / STEPS).await;
             let (own, theirs) = read_all().await?;
+            // It was one slow read, as on any busy machine.
+            if own.mean_since(own_before).is_some_and(|mean| mean < SLOW) {
+                break;
+            }
             let theirs =
                 Vec::from_iter(theirs.iter().zip(&theirs_before).map(|(now, then)| now.mean_since(*then)));
             if let Some(at) = successor(own.mean_since(own_before), &theirs).filter(|_| node.links.are_calm())

@@ -1,12 +1,41 @@
 //! Writing a base: one image of each page as of its first commit, and all later revisions as they are.
 
 use pagefold_format::{PageNo, PageSet, Version, pages_above};
+use serde::{Deserialize, Serialize};
 
-use crate::layer::{CommitBlock, Layer, LayerWriter, Packs, Scan};
+use crate::layer::{CommitBlock, Kind, Layer, LayerWriter, Packs, Scan};
 use crate::pinned::PinnedWriter;
 use crate::record::{CommitMetadata, Runs};
 use crate::revision::{Chain, Revision};
 use crate::{Commit, Error, Summary};
+
+/// One step of a collection. It writes a base's pages from `first_page` on, until it has about `most_bytes` before compression.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub horizon: Commit,
+    pub first_page: u32,
+    pub most_bytes: u64,
+}
+
+impl Step {
+    /// The new layer, which its caller dates, and the page at which the next step begins if there is one.
+    pub async fn write(
+        self,
+        packs: &Packs,
+        layers: &[Layer],
+        mut writer: LayerWriter,
+        pinned: Option<&mut PinnedWriter>,
+    ) -> Result<(Layer, Option<PageNo>), Error> {
+        let (scan, is_full) =
+            (Scan::new(packs, layers).starting_at(self.first_page), |_, bytes| bytes >= self.most_bytes);
+        let next_page = write_pages(scan, &mut writer, &self.horizon, pinned, is_full).await?;
+        if next_page.is_none() {
+            write_commits(packs, &mut writer, layers, self.horizon.version).await?;
+        }
+        let (layer, _) = writer.finish(if next_page.is_some() { Kind::Part } else { Kind::Base }).await?;
+        Ok((layer, next_page))
+    }
+}
 
 /// A commit as a base has its first. With nothing before it, it has written every page.
 pub(crate) fn base_commit(Summary { commit, author, proof, .. }: Summary) -> CommitMetadata {

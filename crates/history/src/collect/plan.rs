@@ -2,9 +2,10 @@
 
 use pagefold_format::{Timestamp, Version};
 
+use crate::Collector;
 use crate::layer::{Kind, Layer, LayerId, PACK_BYTES, since_base};
 use crate::manifest::Manifest;
-use crate::{Commit, Error, History};
+use crate::{Commit, Error};
 
 /// The most layers that are read side by side, which bounds the memory.
 const MOST_LAYERS: usize = 32;
@@ -47,14 +48,14 @@ pub(crate) struct Plan {
     pub spares_pins: bool,
 }
 
-impl History {
+impl Collector<'_> {
     /// The collection that is worthwhile now, if any is.
-    pub(crate) async fn plan(&self, manifest: &Manifest, occasion: Occasion) -> Result<Option<Plan>, Error> {
+    pub(crate) async fn plan(self, manifest: &Manifest, occasion: Occasion) -> Result<Option<Plan>, Error> {
         let (layers, unfinished) = (&manifest.layers[..], manifest.unfinished());
         let is_expired = |it: &&Layer| it.last_time <= occasion.horizon && it.last <= occasion.pinned;
         let expired = &layers[..manifest.whole_commits(layers.iter().take_while(is_expired).count())];
         let is_by_page = expired.iter().any(|layer| manifest.is_damaged(layer));
-        if is_by_page || !(self.archive.options.may_reshape)() {
+        if is_by_page || !(self.0.archive.options.may_reshape)() {
             return self.plan_whole(manifest, expired, is_by_page, occasion).await;
         }
 
@@ -70,7 +71,7 @@ impl History {
         // One that has stopped goes on as it began, unless that is what it had no room for.
         if unfinished == 0 || occasion.is_full {
             let is_early = |version, time| version <= latest && time <= occasion.horizon;
-            horizon = self.versions.last_commit(is_early).await?.unwrap_or(horizon);
+            horizon = self.0.versions.last_commit(is_early).await?.unwrap_or(horizon);
         }
         let spares_pins = occasion.pinned < horizon.version || !manifest.pinned.commits.is_empty();
         let mut unread = layers.len() - since_base(layers, horizon.version).len();
@@ -98,7 +99,7 @@ impl History {
         let Some(wanted) = end else { return Ok(None) };
 
         // A few layers at a time lead there as well, with less memory and room.
-        let room = self.room_to_collect();
+        let room = self.0.whereabouts().room_to_collect();
         let ends = (unfinished.max(bottom + 2)..wanted).filter(|end| manifest.whole_commits(*end) == *end);
         let ends: Vec<_> = ends.chain([wanted]).collect();
         let fits = |end: &&usize| {
@@ -107,7 +108,7 @@ impl History {
         let end = *ends.iter().rfind(fits).unwrap_or(&ends[0]);
         let last = &layers[end - 1];
         if last.last < horizon.version {
-            horizon = self.versions.commit_up_to(last.last).await?.unwrap_or(manifest.gc_horizon);
+            horizon = self.0.versions.commit_up_to(last.last).await?.unwrap_or(manifest.gc_horizon);
         }
         let is_done =
             |it: &&Layer| it.kind == Kind::Part && (it.first, it.last) == (layers[0].first, last.last);
@@ -122,14 +123,14 @@ impl History {
 
     /// A base of one version in place of layers that have expired altogether, as every release can read it.
     async fn plan_whole(
-        &self,
+        self,
         manifest: &Manifest,
         expired: &[Layer],
         is_by_page: bool,
         occasion: Occasion,
     ) -> Result<Option<Plan>, Error> {
         let Some(last) = expired.last() else { return Ok(None) };
-        let horizon = self.versions.commit(last.last).await?;
+        let horizon = self.0.versions.commit(last.last).await?;
         let is_due =
             is_by_page || self.best_end(manifest, &[expired.len()], &horizon, occasion).await?.is_some();
         Ok(is_due.then_some(Plan {
@@ -143,9 +144,9 @@ impl History {
     }
 
     /// Whether the packs of some layers have later versions than those do, as they may in a fork.
-    pub(crate) async fn has_excess(&self, layers: &[Layer]) -> Result<bool, Error> {
+    pub(crate) async fn has_excess(self, layers: &[Layer]) -> Result<bool, Error> {
         for layer in layers {
-            if self.archive.packs.root(layer).await?.newest > layer.last {
+            if self.0.archive.packs.root(layer).await?.newest > layer.last {
                 return Ok(true);
             }
         }

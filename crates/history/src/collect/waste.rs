@@ -8,9 +8,10 @@ use std::ops::Range;
 use pagefold_format::{PageSet, truncate_set};
 
 use super::Occasion;
+use crate::Collector;
 use crate::layer::{Kind, Layer};
 use crate::manifest::Manifest;
-use crate::{Commit, Error, History};
+use crate::{Commit, Error};
 
 /// A collection pays if this share of what it reads has expired, or this share is fresh images, or a mix of the two.
 const EXPIRED_SHARE: f64 = 1.0 / 6.0;
@@ -27,10 +28,10 @@ struct Expired {
     at_most: u64,
 }
 
-impl History {
+impl Collector<'_> {
     /// How many of the oldest layers to collect, of the numbers in `ends`, if it pays for any of them.
     pub(super) async fn best_end(
-        &self,
+        self,
         manifest: &Manifest,
         ends: &[usize],
         horizon: &Commit,
@@ -44,13 +45,13 @@ impl History {
             true => Expired::default(),
             false => self.expired(&layers[..least], horizon).await?,
         };
-        if !occasion.is_asked && expired.likely > (FEW_EXPIRED * self.archive.options.few_bytes()) as f64 {
+        if !occasion.is_asked && expired.likely > (FEW_EXPIRED * self.0.archive.options.few_bytes()) as f64 {
             expired.likely = (expired.likely - self.growth(&layers[..least], horizon).await?).max(0.0);
         }
         // How many bytes it would pay to read.
         let worth = |end| {
             let fresh: u64 = layers[..end].iter().map(|it: &Layer| it.shares.fresh).sum();
-            let is_few = fresh < self.archive.options.few_bytes();
+            let is_few = fresh < self.0.archive.options.few_bytes();
             expired.likely / EXPIRED_SHARE + if is_few { 0.0 } else { fresh as f64 / FRESH_SHARE }
         };
         let gain = |end: &usize| worth(*end) - bytes(*end) as f64;
@@ -69,7 +70,7 @@ impl History {
 
     /// Of the versions up to the horizon, only the images in the largest flat layer are known to be needed, as far as no
     /// later layer has replaced them.
-    async fn expired(&self, layers: &[Layer], horizon: &Commit) -> Result<Expired, Error> {
+    async fn expired(self, layers: &[Layer], horizon: &Commit) -> Result<Expired, Error> {
         let later = |it: &Layer| {
             let history =
                 it.bytes.saturating_sub(it.flat_bytes() + it.shares.fresh) as f64 * share_after(it, horizon);
@@ -82,7 +83,7 @@ impl History {
         let largest = largest_flat(layers);
         let (mut replaced, mut changed) = (PageSet::new(), PageSet::new());
         for layer in &layers[largest.end..] {
-            let root = self.archive.packs.root(layer).await?;
+            let root = self.0.archive.packs.root(layer).await?;
             changed |= &root.pages;
             if layer.last <= horizon.version {
                 // A fresh image has been counted already.
@@ -90,10 +91,10 @@ impl History {
             }
         }
         for layer in layers[largest].iter().filter(|it| it.flat_bytes() > 0) {
-            let root = self.archive.packs.root(layer).await?;
+            let root = self.0.archive.packs.root(layer).await?;
             let mut stored =
                 if layer.kind == Kind::Staged { &root.pages - &root.freed } else { root.pages.clone() };
-            if let Some(first) = self.versions.commit_up_to(layer.first).await? {
+            if let Some(first) = self.0.versions.commit_up_to(layer.first).await? {
                 truncate_set(&mut stored, first.shape.page_count);
             }
             let mut needed = &stored - &replaced;
@@ -114,15 +115,15 @@ impl History {
 
     /// How much of what [`Self::expired`] takes for garbage is the last image of a page that the largest flat layer lacks.
     /// Without this, a database that is being filled would be rewritten each time that it had grown by a fifth.
-    async fn growth(&self, layers: &[Layer], horizon: &Commit) -> Result<f64, Error> {
+    async fn growth(self, layers: &[Layer], horizon: &Commit) -> Result<f64, Error> {
         let (largest, mut counted, mut growth) = (largest_flat(layers), PageSet::new(), 0.0);
         let is_counted = |(at, layer): &(usize, &Layer)| largest.contains(at) && layer.flat_bytes() > 0;
         let (flat, others): (Vec<_>, Vec<_>) = layers.iter().enumerate().partition(is_counted);
         for (_, layer) in flat {
-            counted |= &self.archive.packs.root(layer).await?.pages;
+            counted |= &self.0.archive.packs.root(layer).await?.pages;
         }
         for (_, layer) in others.into_iter().rev() {
-            let root = self.archive.packs.root(layer).await?;
+            let root = self.0.archive.packs.root(layer).await?;
             let mut added = &root.replaced - &root.freed - &counted;
             truncate_set(&mut added, horizon.shape.page_count);
             let images = layer.bytes.min(layer.flat_bytes() + layer.shares.fresh + layer.shares.newest);

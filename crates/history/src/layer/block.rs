@@ -21,6 +21,11 @@ pub(crate) trait Block: Sized + Send + Sync + 'static {
 
     /// Roughly the memory that it takes, if it was decoded from this many bytes.
     fn weight(&self, raw_length: usize) -> usize;
+
+    /// Whether it is of use only to the readers of one page.
+    fn is_of_one_page(&self) -> bool {
+        false
+    }
 }
 
 impl Block for Root {
@@ -124,6 +129,10 @@ impl Block for PageBlock {
 
     fn weight(&self, raw_length: usize) -> usize {
         raw_length + self.0.capacity() * size_of::<Entry>()
+    }
+
+    fn is_of_one_page(&self) -> bool {
+        self.0.first().map(|((page, _), _)| page) == self.0.last().map(|((page, _), _)| page)
     }
 }
 

@@ -6,6 +6,7 @@ use pagefold_format::{Delta, PageNo, Timestamp, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::{Block, PageBlock, PageBlockBuilder, encode};
+use super::directory::PackedDirectory;
 use super::packs::decode;
 use super::{CommitBlock, Directory, Extent, Root};
 use crate::record::{CommitMetadata, Runs};
@@ -65,7 +66,7 @@ fn a_damaged_table_of_contents_is_parsed_or_refused() {
     let root =
         Root { pages: pages(), touched: pages(), directories: children.clone(), commits, ..Root::default() };
     fuzz(&encode(&root), |root: Root| _ = root.pages.contains(1));
-    fuzz(&encode(&Directory(children)), drop::<Directory>);
+    fuzz(&encode(&Directory(children)), |it: PackedDirectory| _ = it.find((PageNo(700), Version(9))));
 
     let runs = Runs::from_sorted([1, 2, 3, 90]);
     let mut metadata = CommitMetadata { touched: runs.clone(), flipped: runs, ..CommitMetadata::default() };

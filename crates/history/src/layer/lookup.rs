@@ -8,14 +8,17 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use pagefold_format::{PageNo, Version};
 
 use super::block::PageBlock;
+use super::directory::PackedDirectory;
 use super::packs::spans;
-use super::{Directory, Extent, Key, Layer, Packs, Root, since_base};
+use super::{Extent, Key, Layer, Packs, Root, since_base};
 use crate::Error;
 use crate::revision::Chain;
 
 /// How many layers one read works on at once, and how many requests it makes at once to each.
 const PARALLEL_LAYERS: usize = 16;
-const PARALLEL_REQUESTS: usize = 32;
+const PARALLEL_REQUESTS: usize = 64;
+/// A read of so many pages of one layer is a scan's or a scout's.
+const BULK_PAGES: usize = 64;
 
 impl Packs {
     /// Completes the chains of distinct pages, in rising order, from `layers`, which are oldest first.
@@ -91,22 +94,26 @@ impl Packs {
         pages: Vec<PageNo>,
         version: Version,
     ) -> Result<Vec<(PageNo, Chain)>, Error> {
-        let directories = route(&root.directories, &pages, version).into_iter().map(|(extent, pages)| {
-            async move {
-                Ok::<_, Error>(route(&self.block::<Directory>(layer, extent).await?.0, pages, version))
-            }
-            .boxed()
-        });
+        let directories =
+            route(&pages, |page| root.directory_of((page, version))).into_iter().map(|(extent, pages)| {
+                async move {
+                    let directory = self.block::<PackedDirectory>(layer, extent).await?;
+                    Ok::<_, Error>(route(pages, |page| directory.find((page, version))))
+                }
+                .boxed()
+            });
         let directories: Vec<_> = directories.collect();
         let blocks: Vec<_> = together(directories, PARALLEL_REQUESTS).try_concat().await?;
 
-        let mut rest = &blocks[..];
+        let (mut rest, is_bulk) = (&blocks[..], pages.len() >= BULK_PAGES);
         let mut reads = Vec::new();
         for span in spans(blocks.iter().map(|(extent, _)| *extent)) {
             let wanted = rest.split_off(..span.len()).unwrap_or_default();
             let read = async move {
                 let mut chains = Vec::new();
-                for (block, (_, pages)) in self.span::<PageBlock>(layer, &span).await?.iter().zip(wanted) {
+                for (block, (_, pages)) in
+                    self.span::<PageBlock>(layer, &span, is_bulk).await?.iter().zip(wanted)
+                {
                     chains.extend(
                         pages
                             .iter()
@@ -132,14 +139,17 @@ fn together<F: Future + Unpin>(reads: Vec<F>, most: usize) -> impl Stream<Item =
     }
 }
 
-/// Shares out sorted pages among the children of an index: to each the last that starts at or before it.
-fn route<'a>(
-    children: &[(Key, Extent)],
-    pages: &'a [PageNo],
-    version: Version,
-) -> Vec<(Extent, &'a [PageNo])> {
-    let child =
-        |page: &PageNo| children.partition_point(|(first, _)| *first <= (*page, version)).checked_sub(1);
-    let groups = pages.chunk_by(|a, b| child(a) == child(b));
-    groups.filter_map(|pages| Some((children[child(&pages[0])?].1, pages))).collect()
+/// Shares out sorted pages among the children of an index.
+fn route(pages: &[PageNo], child_of: impl Fn(PageNo) -> Option<Extent>) -> Vec<(Extent, &[PageNo])> {
+    let (children, mut rest) = (Vec::from_iter(pages.iter().copied().map(child_of)), pages);
+    let groups = children.chunk_by(PartialEq::eq).map(|same| (same[0], rest.split_off(..same.len())));
+    groups.filter_map(|(child, pages)| child.zip(pages)).collect()
+}
+
+impl Root {
+    /// The last directory that starts at or before a key.
+    fn directory_of(&self, key: Key) -> Option<Extent> {
+        let count = self.directories.partition_point(|(first, _)| *first <= key);
+        Some(self.directories[..count].last()?.1)
+    }
 }

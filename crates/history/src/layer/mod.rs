@@ -11,6 +11,7 @@
 mod block;
 mod check;
 mod cut;
+mod directory;
 #[cfg(test)]
 mod fuzz;
 mod indexes;

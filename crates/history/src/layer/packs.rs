@@ -102,19 +102,30 @@ impl Packs {
         Ok(self.cache::<B>().get_or_insert_async(&(layer.id, extent), fetch).await?.block())
     }
 
-    /// The blocks of one of [`spans`], in at most one request.
-    pub(super) async fn span<B: Block>(&self, layer: &Layer, span: &[Extent]) -> Result<Vec<Arc<B>>, Error> {
+    /// The blocks of one of [`spans`], in at most one request. A read that `is_bulk` keeps only those that other pages share,
+    /// since the page cache is about to get the content of the rest.
+    pub(super) async fn span<B: Block>(
+        &self,
+        layer: &Layer,
+        span: &[Extent],
+        is_bulk: bool,
+    ) -> Result<Vec<Arc<B>>, Error> {
         let cache = self.cache::<B>();
         let mut found: Vec<_> = span.iter().map(|extent| cache.get(&(layer.id, *extent))).collect();
         let missing: Vec<_> = (0..span.len()).filter(|at| found[*at].is_none()).collect();
         let extents: Vec<_> = missing.iter().map(|at| span[*at]).collect();
-        if let [extent] = extents[..] {
+        if let [extent] = extents[..]
+            && !is_bulk
+        {
             let block: Arc<B> = self.block(layer, extent).await?;
             found[missing[0]] = Some(Cached { block, weight: 0 });
         } else if !extents.is_empty() {
             for (at, block) in missing.into_iter().zip(self.read::<B>(layer, &extents, true).await?) {
+                let is_kept = !(is_bulk && block.is_of_one_page());
                 let cached = Cached::new(block, &span[at]);
-                cache.insert((layer.id, span[at]), cached.clone());
+                if is_kept {
+                    cache.insert((layer.id, span[at]), cached.clone());
+                }
                 found[at] = Some(cached);
             }
         }

@@ -7,11 +7,12 @@ use pagefold_format::{Author, Page, PageNo, Shape, Timestamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Mirroring;
 use crate::manifest::Manifest;
 use crate::misdating::Misdated;
 use crate::offload::offload;
 use crate::witness::Writers;
-use crate::{Change, Commit, Error, History, Settings, keys};
+use crate::{Change, Commit, Error, Settings, keys};
 
 /// Far more than any is asked to have, before it is compressed.
 const MOST_BYTES: usize = 32 << 20;
@@ -128,16 +129,16 @@ impl Policy {
     }
 }
 
-impl History {
+impl Mirroring<'_> {
     /// A hash of what a mirror needs apart from commits.
-    pub fn policy_hash(&self) -> u64 {
-        xxh3_64(&keys::encode(&(self.policy(&self.manifest(), false), Writers(self).disputed_times())))
+    pub fn policy_hash(self) -> u64 {
+        xxh3_64(&keys::encode(&(self.policy(&self.0.manifest(), false), Writers(self.0).disputed_times())))
     }
 
     /// A manifest's policy, with the doubts that it has yet to get.
-    pub(super) fn policy(&self, manifest: &Manifest, is_last: bool) -> Policy {
+    pub(super) fn policy(self, manifest: &Manifest, is_last: bool) -> Policy {
         let mut policy = Policy::of(manifest);
-        self.doubts_of_commits(is_last).into_iter().for_each(|it| it.add_to(&mut policy.misdated));
+        self.0.times().doubts_of_commits(is_last).into_iter().for_each(|it| it.add_to(&mut policy.misdated));
         policy
     }
 }

@@ -6,8 +6,9 @@ use pagefold_format::{DatabaseId, Version};
 
 use super::Mirror;
 use super::batch::Policy;
+use crate::Mirroring;
 use crate::manifest::Manifest;
-use crate::{Checkpoint, Error, History, Origin};
+use crate::{Checkpoint, Error, Origin};
 
 /// How long a mirror waits for the commit that its original has just been forked at.
 const TO_CATCH_UP: Duration = Duration::from_secs(5);
@@ -25,14 +26,14 @@ impl Checkpoint {
     }
 }
 
-impl History {
+impl Mirroring<'_> {
     /// Makes the unused `child` a mirror of a [young fork](Checkpoint::young_fork) of this one's original, as that was when it was made.
-    pub async fn fork_as_mirror(&self, child: DatabaseId, fork: &Checkpoint) -> Result<(), Error> {
+    pub async fn fork_as_mirror(self, child: DatabaseId, fork: &Checkpoint) -> Result<(), Error> {
         let unrelated = || Error::Invalid("the fork has a past that this database lacks".into());
         let Origin { last, time, .. } = *fork.young_fork().ok_or_else(unrelated)?;
-        _ = tokio::time::timeout(TO_CATCH_UP, self.moved_from(Version(last.0 - 1))).await;
-        let _pin = self.versions.pin(fork.manifest.gc_horizon.version)?;
-        if self.versions.commit(last).await?.time != time {
+        _ = tokio::time::timeout(TO_CATCH_UP, self.0.moved_from(Version(last.0 - 1))).await;
+        let _pin = self.0.versions.pin(fork.manifest.gc_horizon.version)?;
+        if self.0.versions.commit(last).await?.time != time {
             return Err(unrelated());
         }
         let change = |manifest: &mut Manifest| {
@@ -41,6 +42,6 @@ impl History {
             manifest.extras.origins = fork.manifest.extras.origins.clone();
             manifest.extras.mirror = Some(Mirror { through: time, last: None });
         };
-        self.fork_with(last, child, change).await.map(drop)
+        self.0.fork_with(last, child, change).await.map(drop)
     }
 }

@@ -78,7 +78,7 @@ impl History {
             }
         }
         let head = self.head();
-        self.note_mirrored((head.version, head.time), through.unwrap_or_default());
+        self.mirroring().note_mirrored((head.version, head.time), through.unwrap_or_default());
         Ok(())
     }
 
@@ -156,7 +156,7 @@ impl History {
         }
         announce(&records, &images);
         records.into_iter().zip(images).for_each(|(record, images)| self.append(record, images));
-        self.note_dated(&self.head());
+        self.times().note_dated(&self.head());
         Ok(())
     }
 }

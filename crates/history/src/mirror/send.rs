@@ -7,9 +7,10 @@ use bytes::Bytes;
 use pagefold_format::{Delta, PageNo, PageSet, Timestamp, Version, pages_above, truncate_set};
 
 use super::batch::{Batch, Content, Entry, Part, kept};
+use crate::Mirroring;
 use crate::revision::Revision;
 use crate::witness::Writers;
-use crate::{Change, Commit, Error, History, MAX_INLINE_BYTES, Summary};
+use crate::{Change, Commit, Error, MAX_INLINE_BYTES, Summary};
 
 /// A commit that touches more than this goes in parts, however little it changes. Nor are more pages read at a time.
 pub(super) const ROUND_BYTES: u64 = 16 << 20;
@@ -18,7 +19,7 @@ const SMALL_CHANGE: usize = 64;
 
 /// What follows some commit.
 pub struct Shipment {
-    /// For [`History::receive`].
+    /// For [`crate::History::receive`].
     pub batch: Bytes,
     /// The weight of its commits or pages.
     pub bytes: usize,
@@ -31,26 +32,26 @@ pub struct Shipment {
 /// A commit, and the pages that a mirror has to be told of.
 type Touched = (Summary, PageSet);
 
-impl History {
+impl Mirroring<'_> {
     /// Up to `most_bytes` of what follows the pinned commit `base`, of whose successor the mirror has the pages up to `after`.
     /// If the head will have no successor up to some time, that is `through`.
     ///
     /// `None` if the next version is not kept.
     pub async fn ship(
-        &self,
+        self,
         base: Commit,
         after: PageNo,
         most_bytes: usize,
         through: Option<Timestamp>,
     ) -> Result<Option<Shipment>, Error> {
-        let (head, manifest) = (self.head().version, self.manifest());
+        let (head, manifest) = (self.0.head().version, self.0.manifest());
         let (sequence, policy) = (manifest.sequence, self.policy(&manifest, through.is_some()));
         let lent = through.map(|_| manifest.extras.lent.for_mirror(base.time)).unwrap_or_default();
         drop(manifest);
-        let disputed = Some(Writers(self).disputed_times());
+        let disputed = Some(Writers(self.0).disputed_times());
         let first = base.version.next();
         let last = head.min(Version(first.0 + (most_bytes / SMALL_CHANGE / 4) as u64));
-        let listed = if first <= last { self.versions.commits(first..=last).await? } else { Vec::new() };
+        let listed = if first <= last { self.0.versions.commits(first..=last).await? } else { Vec::new() };
         let in_a_row = listed.into_iter().zip(first.0..).take_while(|(it, due)| it.commit.version.0 == *due);
         let summaries = Vec::from_iter(in_a_row.map(|(summary, _)| summary));
         if summaries.is_empty() && first <= head {
@@ -77,7 +78,7 @@ impl History {
 
     /// As many of some commits as fit. `None` if the first is too large for a log.
     async fn entries(
-        &self,
+        self,
         mut before: Commit,
         summaries: &[Summary],
         mut room: usize,
@@ -114,20 +115,20 @@ impl History {
     }
 
     /// The pages that a commit has touched, without those that it cut off the file, or added to it unwritten.
-    async fn pages_to_tell(&self, before: Commit, commit: Commit) -> Result<PageSet, Error> {
-        let pages = self.versions.changed(before.version, commit.version).await?;
-        let mut pages = pages.ok_or_else(|| self.versions.no_such_version(before.version))?;
+    async fn pages_to_tell(self, before: Commit, commit: Commit) -> Result<PageSet, Error> {
+        let pages = self.0.versions.changed(before.version, commit.version).await?;
+        let mut pages = pages.ok_or_else(|| self.0.versions.no_such_version(before.version))?;
         truncate_set(&mut pages, commit.shape.page_count);
         let added = pages_above(kept(before.shape, commit.shape), commit.shape.page_count);
         // Naming a few costs less than finding out which they are.
         if added.len() * commit.shape.page_size.bytes() as u64 > ROUND_BYTES {
-            pages -= added & &*self.versions.free_pages(commit.version).await?;
+            pages -= added & &*self.0.versions.free_pages(commit.version).await?;
         }
         Ok(pages)
     }
 
     /// What some consecutive commits did to their pages.
-    async fn read_round(&self, round: Vec<Touched>) -> Result<impl Iterator<Item = Entry> + use<>, Error> {
+    async fn read_round(self, round: Vec<Touched>) -> Result<impl Iterator<Item = Entry> + use<>, Error> {
         let mut known = HashMap::<(PageNo, Version), Revision>::new();
         // From the last, since a page's chain has its earlier revisions too. The first that is not in memory reads every page,
         // so that the blocks are fetched together.
@@ -135,7 +136,7 @@ impl History {
         for (at, (Summary { commit, .. }, pages)) in round.iter().enumerate().rev() {
             let version = commit.version;
             if let Some(segment) =
-                self.versions.state.read().memtable.segments_after(Version(version.0 - 1)).next()
+                self.0.versions.state.read().memtable.segments_after(Version(version.0 - 1)).next()
             {
                 let find = |page| Some(((page, version), segment.revision(page, version)?.clone()));
                 known.extend(pages.iter().map(PageNo).filter_map(find));
@@ -150,7 +151,7 @@ impl History {
             }
             let missing = Vec::from_iter(missing.iter().map(PageNo));
             let chains =
-                self.versions.chains(&self.archive.packs, &missing, version, commit.shape.page_count);
+                self.0.versions.chains(&self.0.archive.packs, &missing, version, commit.shape.page_count);
             for (page, chain) in Box::pin(chains).await? {
                 for (written, revision) in chain.revisions() {
                     known.entry((page, *written)).or_insert_with(|| revision.clone());
@@ -173,7 +174,7 @@ impl History {
     }
 
     async fn part(
-        &self,
+        self,
         before: Commit,
         Summary { commit, author, .. }: &Summary,
         after: PageNo,
@@ -184,7 +185,7 @@ impl History {
         all.extend(all.is_empty().then_some(PageNo::FIRST.0));
         let mut rest = all.into_range(after.0.saturating_add(1)..).map(PageNo);
         let pages = Vec::from_iter(rest.by_ref().take(most_bytes / commit.shape.page_size.bytes()));
-        let built = Box::pin(self.versions.build(&self.archive.packs, &pages, commit.version)).await?;
+        let built = Box::pin(self.0.versions.build(&self.0.archive.packs, &pages, commit.version)).await?;
         let mut built = HashMap::<_, _>::from_iter(built);
         let pages =
             pages.into_iter().map(|page| (page, built.remove(&page).map(|it| it.stored.page))).collect();

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,7 +12,7 @@ use futures::future::join_all;
 use pagefold_format::{PageNo, PageSet, Version};
 use pagefold_store::files;
 use parking_lot::{Mutex, RwLock};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -23,8 +24,10 @@ use crate::{Commit, Stored};
 
 /// A disk that takes longer is no better than the pack store.
 const SLOWEST_READ: Duration = Duration::from_millis(250);
-/// A batch is shared out among this many threads at most.
-const THREADS_FOR_A_READ: usize = 16;
+/// Once so many of a batch's pages have been found to need the disk, the rest are taken to.
+const MOST_TRIES: usize = 16;
+/// To wake a thread costs more than to read a page, and one thread can have the disk work on all of these at once.
+const PAGES_FOR_A_THREAD: usize = 128;
 const MOST_ARRIVING_BYTES: usize = 16 << 20;
 /// An entry has the weight of its page's deltas in these low bits, and the version above them.
 const CHAIN_BITS: u32 = 16;
@@ -158,10 +161,7 @@ impl PresentFile {
         self.readers.count.fetch_add(wanted.len() as u64, Relaxed);
         let (mut found, mut slow) = (vec![None; wanted.len()], Vec::new());
         for (place, &(page, entry)) in wanted.iter().enumerate() {
-            // Where one page needs the disk, so do most of its batch.
-            match (slow.len() < THREADS_FOR_A_READ)
-                .then(|| self.read_one(page, entry, files::read_from_memory))
-            {
+            match (slow.len() < MOST_TRIES).then(|| self.read_one(page, entry, files::read_from_memory)) {
                 Some(Ok(built)) => found[place] = built,
                 _ => slow.push((place, page, entry)),
             }
@@ -171,17 +171,30 @@ impl PresentFile {
             let (this, share) = (self.clone(), share.to_vec());
             timeout(SLOWEST_READ, async move {
                 let permit = this.readers.threads.clone().acquire_owned().await;
-                let read =
-                    move |(place, page, entry)| (place, this.read_one(page, entry, File::read_exact_at));
-                offload(move || (Vec::from_iter(share.into_iter().map(read)), permit).0).await
+                offload(move || (this.read_from_disk(share), permit).0).await
             })
         };
-        let shares = slow.chunks(slow.len().div_ceil(THREADS_FOR_A_READ).max(1));
+        let shares = slow.chunks(PAGES_FOR_A_THREAD);
         for (place, built) in join_all(shares.map(on_thread)).await.into_iter().flatten().flatten().flatten()
         {
-            found[place] = built.ok().flatten();
+            found[place] = built;
         }
         found
+    }
+
+    /// This blocks, but the disk hears of all the pages before the first is waited for.
+    fn read_from_disk(&self, share: Vec<(usize, PageNo, Entry)>) -> Vec<(usize, Option<Built>)> {
+        for (_, page, _) in share.iter().filter(|_| share.len() > 1) {
+            _ = fadvise(
+                &self.file,
+                self.offset(page.0),
+                NonZero::new(self.page_size as u64),
+                Advice::WillNeed,
+            );
+        }
+        let read =
+            |(place, page, entry)| (place, self.read_one(page, entry, File::read_exact_at).ok().flatten());
+        share.into_iter().map(read).collect()
     }
 
     fn read_one(

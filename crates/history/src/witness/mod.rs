@@ -130,7 +130,7 @@ impl Writers<'_> {
         self.0.id
     }
 
-    /// Compares a writer's clock with the date, just after [`History::stamp`] has `dated` its commit.
+    /// Compares a writer's clock with the date, just after [`crate::Times::stamp`] has `dated` its commit.
     pub fn hear(&self, version: Version, dated: Timestamp, writer: WriterDate) -> Option<Disagreement> {
         let archive = &*self.0.archive;
         let earliest = after(writer.date, writer.not_after.elapsed());

@@ -20,7 +20,7 @@ async fn new_layers_go_where_there_is_room_and_collection_drains_the_full_cell()
     db.edit(1..50).await;
     db.history.fold().await.unwrap();
     db.load(200).await;
-    assert_eq!(db.history.cell(), 2);
+    assert_eq!(db.history.whereabouts().cell(), 2);
     db.move_to(world.server()).await;
     db.check_window().await;
 
@@ -28,7 +28,10 @@ async fn new_layers_go_where_there_is_room_and_collection_drains_the_full_cell()
     db.history.collect_now().await.unwrap();
     assert!(world.packs().await.iter().all(|pack| pack.name.starts_with("guests/0002")));
     db.check_window().await;
-    assert!(db.history.move_to_cell(1).await.is_err() && db.history.move_to_cell(3).await.is_err());
+    assert!(
+        db.history.whereabouts().move_to_cell(1).await.is_err()
+            && db.history.whereabouts().move_to_cell(3).await.is_err()
+    );
 }
 
 #[tokio::test]
@@ -43,8 +46,8 @@ async fn a_move_needs_only_its_own_bytes_and_the_reserve() {
         |cell, bytes| world.stores.sizes.lock().insert(format!("guests/000{cell}000000000000/others"), bytes);
     fill(1, 93_000 * MB);
     fill(2, 99_900 * MB);
-    assert!(db.history.move_to_cell(2).await.is_err());
-    db.history.move_to_cell(1).await.unwrap();
+    assert!(db.history.whereabouts().move_to_cell(2).await.is_err());
+    db.history.whereabouts().move_to_cell(1).await.unwrap();
     assert!(world.packs().await.iter().all(|pack| pack.name.starts_with("guests/0001")));
     db.check_window().await;
 }
@@ -54,7 +57,7 @@ async fn a_server_that_does_not_know_the_cell_takes_no_pack_for_lost() {
     let mut world = World::new();
     let mut db = world.create(1).await;
     db.load(3).await;
-    db.history.move_to_cell(1).await.unwrap();
+    db.history.whereabouts().move_to_cell(1).await.unwrap();
     world.options.is_out_of_reach = std::sync::Arc::new(|group| group == 1);
     assert!(matches!(
         world.server().take_over(db.id, None).await,
@@ -72,7 +75,7 @@ async fn nor_does_one_that_has_followed_the_database_since_before_it_moved() {
     let server = world.server();
     let mut follower = pagefold_history::Follower::new(&server, db.id);
     follower.step().await.unwrap();
-    db.history.move_to_cell(1).await.unwrap();
+    db.history.whereabouts().move_to_cell(1).await.unwrap();
     let opened = server.take_over_from(follower, None).await;
     assert!(matches!(opened, Err(pagefold_history::Error::Unavailable(_))));
 }
@@ -89,12 +92,12 @@ async fn a_move_that_fails_at_any_step_loses_nothing_and_leaves_nothing() {
         let mut _pin = db.history.versions().pin_alone(Version(1)).unwrap();
         world.clock.pass(40 * DAY);
         db.edit([5]).await;
-        db.history.purge().await.unwrap();
+        db.history.purger().purge().await.unwrap();
         let fork = db.fork(Version(4), 2, world.server()).await;
         db.load(100).await;
 
         world.stores.changes_left.store(step, SeqCst);
-        let finished = db.history.move_to_cell(1).await.is_ok();
+        let finished = db.history.whereabouts().move_to_cell(1).await.is_ok();
         world.stores.changes_left.store(i64::MAX, SeqCst);
         db.move_to(world.server()).await;
         _pin = db.history.versions().pin_alone(Version(1)).unwrap();
@@ -102,11 +105,11 @@ async fn a_move_that_fails_at_any_step_loses_nothing_and_leaves_nothing() {
         // The next owner goes on unasked.
         db.history.collect_now().await.unwrap();
         fork.check_window().await;
-        fork.history.move_to_cell(1).await.unwrap();
+        fork.history.whereabouts().move_to_cell(1).await.unwrap();
         assert!(world.packs().await.iter().all(|pack| pack.name.starts_with("guests/0001")), "step {step}");
         db.check_in(db.history.versions(), Version(1)).await;
         for each in [db, fork] {
-            each.history.verify(each.head().version).await.unwrap();
+            each.history.verifier().verify(each.head().version).await.unwrap();
             world.server().destroy(each.id, None).await.unwrap();
         }
         assert_eq!(world.pack_bytes().await, 0);
@@ -128,14 +131,14 @@ async fn a_cell_that_refuses_every_put_stops_no_checkpoint_sweep_or_drop_whateve
         db.edit(1..100).await;
         world.clock.pass(40 * DAY);
         world.stores.changes_left.store(step, SeqCst);
-        let finished = db.history.purge().await.is_ok();
+        let finished = db.history.purger().purge().await.is_ok();
         world.stores.changes_left.store(i64::MAX, SeqCst);
         let (packs, checkpoint) = (freeze(&world).await, newest(&*world.stores, db.id).await);
         assert!(!finished || checkpoint.head() == db.head());
         check_recovery(&world, packs, &db, checkpoint, &[]).await;
 
         take_over(&world, &mut db).await;
-        db.history.purge().await.unwrap();
+        db.history.purger().purge().await.unwrap();
         let left = world.stores.packs.list("").await.unwrap();
         assert!(left.iter().all(|it| it.name.contains("/0002")), "step {step}: {left:?}");
         world.server().destroy(db.id, Some(label())).await.unwrap();

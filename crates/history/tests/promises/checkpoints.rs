@@ -57,23 +57,23 @@ pub async fn check_recovery(
     recovered.history = server.take_over(id, Some(label())).await.unwrap();
     let (history, gaps) = (&recovered.history, recovered.history.gaps());
     assert!(history.head().version > db.head().version);
-    assert_eq!(history.verify(history.head().version).await.unwrap().checksum, last.checksum);
-    history.verify_indexes().await.unwrap();
-    for version in (history.oldest().await.unwrap().version.0..=last.version.0).map(Version) {
+    assert_eq!(history.verifier().verify(history.head().version).await.unwrap().checksum, last.checksum);
+    history.verifier().verify_indexes().await.unwrap();
+    for version in (history.times().oldest().await.unwrap().version.0..=last.version.0).map(Version) {
         match gaps.iter().any(|gap| gap.after < version && version < gap.resumes) {
             true => assert!(matches!(history.versions().commit(version).await, Err(Error::OutOfRange(_)))),
             false => recovered.check(version).await,
         }
     }
     for version in needed {
-        assert!(*version >= history.oldest().await.unwrap().version);
+        assert!(*version >= history.times().oldest().await.unwrap().version);
         recovered.check(*version).await;
     }
     // Collection must get across the gaps too.
     world.clock.pass(60 * DAY);
     history.collect_now().await.unwrap();
-    history.verify(history.head().version).await.unwrap();
-    history.verify_indexes().await.unwrap();
+    history.verifier().verify(history.head().version).await.unwrap();
+    history.verifier().verify_indexes().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -83,8 +83,8 @@ async fn whenever_the_commit_store_is_lost_each_database_and_fork_can_be_recover
         world.options.fold_bytes = 8 << 10;
         *world.stores.delays.lock() = Some(rng.fork());
         let mut databases = vec![create(&world).await];
-        databases[0].history.set_retention(HOUR).await.unwrap();
-        databases[0].history.checkpoint().await.unwrap();
+        databases[0].history.times().set_retention(HOUR).await.unwrap();
+        databases[0].history.checkpoints().checkpoint().await.unwrap();
         for _ in 0..600 {
             world.clock.pass(Duration::from_secs(rng.u64(..60)));
             tokio::time::sleep(Duration::from_millis(rng.u64(..500))).await;
@@ -95,7 +95,7 @@ async fn whenever_the_commit_store_is_lost_each_database_and_fork_can_be_recover
                 2 if next < 5 => {
                     let mut child = db.fork(db.head().version, next, world.server()).await;
                     take_over(&world, &mut child).await;
-                    child.history.checkpoint().await.unwrap();
+                    child.history.checkpoints().checkpoint().await.unwrap();
                     databases.push(child);
                 }
                 _ => db.churn().await,
@@ -149,7 +149,7 @@ async fn whenever_the_fence_comes_the_old_owner_deletes_nothing_that_the_recover
             newest(&*world.stores, db.id).await
         };
         let (checkpoint, _) = tokio::join!(recover, db.history.collect_now());
-        assert!(matches!(db.history.check_fence().await, Err(Error::Superseded(_))));
+        assert!(matches!(db.history.checkpoints().check_fence().await, Err(Error::Superseded(_))));
         world.server().destroy(db.id, Some(label())).await.unwrap();
         check_recovery(&world, freeze(&world).await, &db, checkpoint, &[]).await;
     }
@@ -161,7 +161,7 @@ async fn a_copy_is_kept_for_a_database_in_another_group() {
         (World::new(), [(); 2].map(|()| Arc::new(Memory::default()) as Arc<dyn CommitStore>));
     let mut db = create(&world).await;
     db.load(10).await;
-    let (lent, home, other) = (db.history.lend().await.unwrap(), DatabaseId(2), DatabaseId(3));
+    let (lent, home, other) = (db.history.checkpoints().lend().await.unwrap(), DatabaseId(2), DatabaseId(3));
     let supply = Supply { store: &*world.stores, checkpoints: &[&lent], copied: &|_| () };
     let copy = lent.moved_to(home);
     copy.fill(&*world.stores, Some(supply), &|_| false).await.unwrap();
@@ -174,7 +174,7 @@ async fn a_copy_is_kept_for_a_database_in_another_group() {
         server.adopt(id, copy.clone(), Some(home)).await.unwrap();
     }
     server.destroy(home, Some(label())).await.unwrap();
-    server.take_over(other, Some(label())).await.unwrap().verify(Version(1)).await.unwrap();
+    server.take_over(other, Some(label())).await.unwrap().verifier().verify(Version(1)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -191,17 +191,17 @@ async fn a_backup_keeps_all_that_it_has_seen_until_the_old_window_has_passed() {
             }
             // Whoever shortens the window may put it back before the next backup.
             if round > 1 && rng.bool() {
-                db.history.set_retention(Duration::from_secs(1)).await.unwrap();
+                db.history.times().set_retention(Duration::from_secs(1)).await.unwrap();
                 db.history.fold().await.unwrap();
                 world.clock.pass(HOUR);
                 db.history.collect_now().await.unwrap();
-                db.history.set_retention(if rng.bool() { 30 * DAY } else { HOUR }).await.unwrap();
+                db.history.times().set_retention(if rng.bool() { 30 * DAY } else { HOUR }).await.unwrap();
             }
-            let lent = db.history.lend().await.unwrap();
+            let lent = db.history.checkpoints().lend().await.unwrap();
             let checkpoint = lent.clone().for_backup(last.as_ref(), world.clock.wall());
             let supply = Supply { store: &*world.stores, checkpoints: &[&lent], copied: &|_| () };
             assert!(checkpoint.fill(&*backup, Some(supply), &|_| false).await.unwrap().damage.is_empty());
-            db.history.renew_loan(lent.sequence(), false);
+            db.history.checkpoints().renew_loan(lent.sequence(), false);
             seen.push(checkpoint.head().version);
             last = Some(Checkpoint::decode(&checkpoint.encode()).unwrap());
         }
@@ -209,10 +209,11 @@ async fn a_backup_keeps_all_that_it_has_seen_until_the_old_window_has_passed() {
         assert_eq!(kept.retention(), 30 * DAY);
         check_recovery(&world, backup, &db, kept.clone(), &seen).await;
 
-        db.history.set_retention(HOUR).await.unwrap();
-        let noticed = db.history.lend().await.unwrap().for_backup(Some(&kept), world.clock.wall());
+        db.history.times().set_retention(HOUR).await.unwrap();
+        let noticed =
+            db.history.checkpoints().lend().await.unwrap().for_backup(Some(&kept), world.clock.wall());
         world.clock.pass(31 * DAY);
-        let lent = db.history.lend().await.unwrap();
+        let lent = db.history.checkpoints().lend().await.unwrap();
         let later = lent.clone().for_backup(Some(&noticed), world.clock.wall());
         assert!(later.layers().eq(lent.layers()) && later.retention() == HOUR);
     }
@@ -222,7 +223,7 @@ async fn a_backup_keeps_all_that_it_has_seen_until_the_old_window_has_passed() {
 async fn a_clock_that_jumps_ahead_does_not_end_a_hold_and_an_idle_database_stores_nothing() {
     let world = World::new();
     let mut db = create(&world).await;
-    db.history.set_retention(HOUR).await.unwrap();
+    db.history.times().set_retention(HOUR).await.unwrap();
     db.history.set_hold(Timestamp(world.clock.wall().0 + 10 * DAY.as_micros() as u64)).await.unwrap();
     db.load(10).await;
     db.load(10).await;
@@ -259,12 +260,12 @@ async fn no_operator_can_vouch_a_hold_away_whether_the_clock_jumped_before_it_or
         let world = World::new();
         let mut db = create(&world).await;
         db.load(10).await;
-        db.history.set_retention(Duration::from_secs(1)).await.unwrap();
+        db.history.times().set_retention(Duration::from_secs(1)).await.unwrap();
         let jump_and_vouch = async || {
             world.clock.jump(730 * DAY.as_micros() as i64);
             for _ in 0..2 {
                 world.clock.pass(HOUR);
-                db.history.vouch_for(world.clock.wall());
+                db.history.times().vouch_for(world.clock.wall());
                 db.history.collect_now().await.unwrap();
             }
         };
@@ -302,12 +303,12 @@ async fn a_clock_that_jumps_ahead_does_not_end_a_window_that_only_the_backup_kee
     let world = World::new();
     let mut db = create(&world).await;
     db.load(10).await;
-    let kept = db.history.lend().await.unwrap().for_backup(None, world.clock.wall());
-    db.history.set_retention(Duration::from_secs(1)).await.unwrap();
+    let kept = db.history.checkpoints().lend().await.unwrap().for_backup(None, world.clock.wall());
+    db.history.times().set_retention(Duration::from_secs(1)).await.unwrap();
     db.load(10).await;
     world.clock.pass(HOUR);
     db.history.collect_now().await.unwrap();
-    let (lent, certain) = (db.history.lend().await.unwrap(), world.clock.wall());
+    let (lent, certain) = (db.history.checkpoints().lend().await.unwrap(), world.clock.wall());
     assert!(lent.lacks_older_history_of(&kept, Timestamp(0).into()));
 
     let jumped = Timestamp(certain.0 + 730 * DAY.as_micros() as u64);
@@ -356,13 +357,13 @@ async fn a_collection_that_stops_anywhere_can_be_recovered_and_so_can_a_backup_t
             let supply = Supply { store: &world.stores.packs, checkpoints: &[checkpoint], copied: &|_| () };
             assert!(checkpoint.fill(&*backup, Some(supply), &|_| true).await.unwrap().damage.is_empty());
         };
-        let earlier = db.history.lend().await.unwrap().for_backup([], world.clock.wall());
+        let earlier = db.history.checkpoints().lend().await.unwrap().for_backup([], world.clock.wall());
         copy(&earlier).await;
-        db.history.renew_loan(earlier.sequence(), false);
+        db.history.checkpoints().renew_loan(earlier.sequence(), false);
 
-        db.history.set_retention(HOUR * 7 / 2).await.unwrap();
+        db.history.times().set_retention(HOUR * 7 / 2).await.unwrap();
         world.stores.changes_left.store(step, SeqCst);
-        let finished = db.history.purge().await.is_ok();
+        let finished = db.history.purger().purge().await.is_ok();
         let source = newest(&world.stores.packs, db.id).await;
         if !is_from_backup {
             check_recovery(&world, freeze(&world).await, &db, source, &[Version(4), Version(7)]).await;

@@ -12,7 +12,7 @@ use crate::world::{DAY, Stores, World};
 async fn space_levels_off_and_ends_near_that_of_a_fresh_load() {
     let world = World::new();
     let mut db = world.create(1).await;
-    db.history.set_retention(5 * DAY).await.unwrap();
+    db.history.times().set_retention(5 * DAY).await.unwrap();
     db.load(1000).await;
     let fresh = world.pack_bytes().await;
     let mut space = Vec::new();

@@ -29,8 +29,8 @@ async fn no_steps_of_every_date_together_cost_a_version_of_the_window() {
                 _ => _ = db.load(20).await,
             }
             server.trusted_clock().compare_with(vec![world.clock.wall(); 2]);
-            db.history.vouch_for(world.clock.wall());
-            db.history.purge().await.unwrap();
+            db.history.times().vouch_for(world.clock.wall());
+            db.history.purger().purge().await.unwrap();
             assert!(db.history.versions().pin(Version(0)).is_ok(), "seed {seed}");
         }
     }

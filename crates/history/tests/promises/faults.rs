@@ -249,7 +249,7 @@ async fn a_damaged_pack_gives_an_error_and_never_a_wrong_page() {
                         content
                     );
                 }
-                history.verify(head.version).await
+                history.verifier().verify(head.version).await
             };
             assert!(matches!(outcome.await, Err(Error::Damaged(_))), "byte {at} of {}", pack.name);
         }

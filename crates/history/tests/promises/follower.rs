@@ -47,7 +47,7 @@ async fn a_follower_that_stops_anywhere_takes_over_every_version_exactly() {
                 }
                 3..8 => db.history.fold().await.unwrap(),
                 8..10 => db.history.collect_now().await.unwrap(),
-                10..14 => db.history.set_retention(DAY * rng.u32(1..100)).await.unwrap(),
+                10..14 => db.history.times().set_retention(DAY * rng.u32(1..100)).await.unwrap(),
                 14..50 => {
                     drop(tokio::time::timeout(Duration::from_millis(rng.u64(..60)), follower.step()).await)
                 }
@@ -87,14 +87,14 @@ async fn a_new_owner_has_the_digests_that_it_computed_as_a_follower() {
 async fn a_follower_and_an_owner_give_the_same_digests_across_a_leap_of_versions() {
     let world = World::new();
     let (mut db, server) = (checkpoints::create(&world).await, world.server());
-    let empty = db.history.lend().await.unwrap();
+    let empty = db.history.checkpoints().lend().await.unwrap();
     db.id = DatabaseId(2);
     server.adopt_as_mirror(db.id, empty).await.unwrap();
     db.move_to(world.server()).await;
     db.load(10).await;
     db.history.fold().await.unwrap();
     let before = [db.edit([1]).await.version, db.edit([2]).await.version];
-    db.history.promote(None).await.unwrap();
+    db.history.mirroring().promote(None).await.unwrap();
 
     let mut follower = Follower::new(&server, db.id);
     warm(&mut follower).await;
@@ -103,7 +103,7 @@ async fn a_follower_and_an_owner_give_the_same_digests_across_a_leap_of_versions
     let leapt = followed.head().version;
     assert!(leapt.0 > before[1].0 + 1);
     db.move_to(world.server()).await;
-    db.history.prove(leapt).await.unwrap();
+    db.history.proofs().prove(leapt).await.unwrap();
     let mut previous = None;
     for version in [before[0], before[1], leapt] {
         let summary = followed.summary(version).await.unwrap();
@@ -283,7 +283,7 @@ async fn a_follower_that_has_seen_nothing_later_than_an_old_copy_of_the_commit_s
         let copy = copy_commit_store(&world).await;
         db.edit([2]).await;
         db.history.fold().await.unwrap();
-        db.history.checkpoint().await.unwrap();
+        db.history.checkpoints().checkpoint().await.unwrap();
         db.history.close();
         tokio::time::sleep(Duration::from_secs(if case.ends_with("briefly") { 4 } else { 20 })).await;
         put_back(&world, copy).await;
@@ -341,7 +341,7 @@ async fn a_follower_waits_for_a_slow_pack_store_if_the_commit_store_has_restarte
     let copy = copy_commit_store(&world).await;
     db.edit([2]).await;
     db.history.fold().await.unwrap();
-    db.history.checkpoint().await.unwrap();
+    db.history.checkpoints().checkpoint().await.unwrap();
     db.history.close();
     put_back(&world, copy).await;
     world.stores.lists_slowly.store(true, SeqCst);

@@ -28,7 +28,7 @@ async fn check(forge: impl FnOnce(&[u8], &[Commit]) -> Vec<u8>) -> Result<(), St
         .await
         .unwrap();
     db.move_to(world.server()).await;
-    db.history.verify_indexes().await.map_err(|error| error.to_string())
+    db.history.verifier().verify_indexes().await.map_err(|error| error.to_string())
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,12 +12,12 @@ use crate::world::{DAY, Database, HOUR, World};
 
 /// Adds a database to a backup that has `last` of it.
 async fn back_up(world: &World, db: &Database, backup: &Objects, last: Option<&Checkpoint>) -> Checkpoint {
-    let lent = db.history.lend().await.unwrap();
+    let lent = db.history.checkpoints().lend().await.unwrap();
     let copy = Copies::of(last.into_iter()).name(&lent).0.for_backup(last, world.clock.wall());
     let supply = Supply { store: &world.stores.packs, checkpoints: &[&lent], copied: &|_| () };
     let damage = copy.fill(backup, Some(supply), &|_| false).await.unwrap().damage;
     assert!(damage.is_empty(), "{damage:?}");
-    db.history.renew_loan(lent.sequence(), false);
+    db.history.checkpoints().renew_loan(lent.sequence(), false);
     Checkpoint::decode(&copy.encode()).unwrap()
 }
 
@@ -57,7 +57,7 @@ async fn interrupt_again_and_again(seed: u64) {
     let (mut first, backup) = (create(&world).await, Arc::new(Objects::memory()));
     first.rng = rng.fork();
     first.history.close();
-    first.history.set_retention(HOUR).await.unwrap();
+    first.history.times().set_retention(HOUR).await.unwrap();
     first.load(100).await;
     first.history.collect_now().await.unwrap();
     // Each with its readers, and its last backup.
@@ -69,14 +69,15 @@ async fn interrupt_again_and_again(seed: u64) {
             world.clock.pass(HOUR / rng.u32(30..200));
             db.churn().await;
         }
-        let old = Version(rng.u64(db.history.oldest().await.unwrap().version.0..=db.head().version.0));
+        let old =
+            Version(rng.u64(db.history.times().oldest().await.unwrap().version.0..=db.head().version.0));
         pins.retain(|_| rng.u32(..6) > 0);
         pins.extend(rng.bool().then(|| db.history.versions().pin_alone(old).unwrap()));
 
         world.stores.changes_left.store(rng.i64(1..150), SeqCst);
         let outcome = match rng.u32(..6) {
-            0 => db.history.move_to_cell(rng.usize(..3)).await,
-            1 | 2 => db.history.purge().await,
+            0 => db.history.whereabouts().move_to_cell(rng.usize(..3)).await,
+            1 | 2 => db.history.purger().purge().await,
             _ => db.history.collect_now().await,
         };
         assert!(matches!(outcome, Ok(()) | Err(Error::Unavailable(_))), "{outcome:?}");
@@ -93,20 +94,20 @@ async fn interrupt_again_and_again(seed: u64) {
             db.check_in(db.history.versions(), pin.version()).await;
         }
         db.check_in(db.history.versions(), old).await;
-        db.history.verify(old).await.unwrap();
-        db.history.verify_indexes().await.unwrap();
+        db.history.verifier().verify(old).await.unwrap();
+        db.history.verifier().verify_indexes().await.unwrap();
         match rng.u32(..12) {
             0..3 => {
                 let copy = back_up(&world, db, &backup, last.as_ref()).await;
                 to_recover.extend(rng.bool().then(|| (backup.clone(), copy.clone(), db.clone())));
                 *last = Some(copy);
             }
-            3 => db.history.set_retention(HOUR * rng.u32(1..6) / 2).await.unwrap(),
+            3 => db.history.times().set_retention(HOUR * rng.u32(1..6) / 2).await.unwrap(),
             4 if next_id < 5 => {
                 let mut fork = db.fork(old, next_id, world.server()).await;
                 take_over(&world, &mut fork).await;
                 fork.history.close();
-                fork.history.checkpoint().await.unwrap();
+                fork.history.checkpoints().checkpoint().await.unwrap();
                 databases.push((fork, Vec::new(), None));
             }
             _ => {}
@@ -161,7 +162,7 @@ async fn damage_that_stops_a_collection_halfway_can_be_mended_from_an_earlier_ba
         world.stores.packs.put(&last, content.into()).await.unwrap();
 
         world.clock.pass(40 * DAY);
-        assert!(matches!(db.history.purge().await, Err(Error::Damaged(_))));
+        assert!(matches!(db.history.purger().purge().await, Err(Error::Damaged(_))));
         assert!(world.stores.packs.get(&last.replace("3.pack", "0.pack")).await.is_err(), "nothing was cut");
         let damaged = newest(&world.stores.packs, db.id).await;
         if has_same_layer {
@@ -173,8 +174,8 @@ async fn damage_that_stops_a_collection_halfway_can_be_mended_from_an_earlier_ba
         } else {
             assert!(rebuild(&world, &damaged, (&earlier, backup)).await);
         }
-        db.history.purge().await.unwrap();
-        db.history.verify(db.head().version).await.unwrap();
+        db.history.purger().purge().await.unwrap();
+        db.history.verifier().verify(db.head().version).await.unwrap();
     }
 }
 

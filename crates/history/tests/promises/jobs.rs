@@ -1,4 +1,4 @@
-//! Folds and merges that a relay does for the owner.
+//! Folds, merges and collections that a relay does for the owner.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::pushed::Relay;
-use crate::world::{Database, World};
+use crate::world::{DAY, Database, World};
 
 type Order = (Bytes, Bytes, oneshot::Sender<Result<Bytes, String>>);
 
@@ -89,6 +89,51 @@ async fn jobs_that_succeed_fail_or_lose_their_owner_keep_every_version_and_diges
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_first_fold_of_a_database_is_a_job_too() {
+    let mut world = World::new();
+    world.options.fold_bytes = 8 << 10;
+    let mut db = world.create(1).await;
+    let (mut relay, mut orders) = employ(&world, &mut db).await;
+    db.load(40).await;
+    let (_, job, outcome) = timeout(Duration::from_secs(60), orders.recv()).await.unwrap().unwrap();
+    relay.push(&mut db).await;
+    outcome.send(Ok(relay.pushed.job(job).await.unwrap())).unwrap();
+    drop(orders);
+    db.history.collect_now().await.unwrap();
+    db.check_window().await;
+    db.check_proof(db.head().version).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_whose_steps_are_jobs_keeps_the_window_whichever_of_them_fail() {
+    let mut world = World::new();
+    world.options.merge_bytes = 4 << 20;
+    let mut db = world.create(1).await;
+    for _ in 0..3 {
+        db.load(200).await;
+    }
+    db.history.fold().await.unwrap();
+    let (before, (mut relay, mut orders), mut steps) =
+        (world.pack_bytes().await, employ(&world, &mut db).await, 0);
+    world.clock.pass(40 * DAY);
+    while let Ok(Some((manifest, job, outcome))) = timeout(Duration::from_secs(100), orders.recv()).await {
+        relay.push(&mut db).await;
+        relay.pushed.adopt_manifest(manifest).await.unwrap();
+        let done = relay.pushed.job(job).await.unwrap();
+        steps += 1;
+        outcome.send(if steps % 4 == 0 { Err("it is lost".into()) } else { Ok(done) }).unwrap();
+        db.check(db.head().version).await;
+    }
+    assert!(steps > 4, "{steps}");
+    drop(orders);
+    db.history.purger().purge().await.unwrap();
+    assert!(world.pack_bytes().await < before / 2);
+    db.check_window().await;
+    db.move_to(world.server()).await;
+    db.check_window().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_that_was_given_up_leaves_nothing_after_a_purge() {
     for wakes_before in [true, false] {
         let mut world = World::new();
@@ -108,9 +153,9 @@ async fn a_job_that_was_given_up_leaves_nothing_after_a_purge() {
         if wakes_before {
             job.await.unwrap();
             assert!(world.stores.puts.load(SeqCst) > puts);
-            db.history.purge().await.unwrap();
+            db.history.purger().purge().await.unwrap();
         } else {
-            db.history.purge().await.unwrap();
+            db.history.purger().purge().await.unwrap();
             job.await.unwrap_err();
         }
         assert!(world.pack_bytes().await <= packs);

@@ -87,7 +87,7 @@ async fn a_billion_unwritten_pages_cost_next_to_nothing_and_hide_what_was_there(
     let mut history = db.history;
     for page_count in [10, 1 << 30, 5, 1 << 30] {
         commit.version = commit.version.next();
-        (commit.time, commit.shape.page_count) = (history.stamp(commit.version), page_count);
+        (commit.time, commit.shape.page_count) = (history.times().stamp(commit.version), page_count);
         let record = Record { commit, changes: Vec::new(), staged: None, author: Default::default() };
         assert_eq!(
             world.stores.write(vec![history.log_write(std::slice::from_ref(&record))]).await.unwrap(),

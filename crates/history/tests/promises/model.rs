@@ -39,14 +39,15 @@ async fn run(mut world: World, seed: u64) {
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut databases = vec![world.create(0).await];
     databases[0].rng = rng.fork();
-    databases[0].history.set_retention(HOUR).await.unwrap();
+    databases[0].history.times().set_retention(HOUR).await.unwrap();
     let mut forks = 1..16;
     for _ in 0..STEPS {
         world.clock.pass(Duration::from_millis(rng.u64(..8000)));
         let count = databases.len();
         let at = rng.usize(..count);
         let db = &mut databases[at];
-        let old = Version(rng.u64(db.history.oldest().await.unwrap().version.0..=db.head().version.0));
+        let old =
+            Version(rng.u64(db.history.times().oldest().await.unwrap().version.0..=db.head().version.0));
         match rng.u32(..1000) {
             0..10 => {
                 db.move_to(world.server()).await;
@@ -57,8 +58,8 @@ async fn run(mut world: World, seed: u64) {
             10..20 => db.history.collect_now().await.unwrap(),
             20..50 => db.history.fold().await.unwrap(),
             50..60 => {
-                assert_eq!(db.history.verify(old).await.unwrap().version, old);
-                db.history.verify_indexes().await.unwrap();
+                assert_eq!(db.history.verifier().verify(old).await.unwrap().version, old);
+                db.history.verifier().verify_indexes().await.unwrap();
             }
             60..63 => {
                 if let Some(id) = forks.next() {
@@ -73,8 +74,8 @@ async fn run(mut world: World, seed: u64) {
             120..180 => databases[at].check(databases[at].head().version).await,
             180..186 => readers.extend(db.history.versions().pin_alone(old).map(|pin| (db.id, pin))),
             186..190 if !readers.is_empty() => drop(readers.swap_remove(rng.usize(..readers.len()))),
-            200..203 => db.history.move_to_cell(rng.usize(..3)).await.unwrap(),
-            203..206 => db.history.purge().await.unwrap(),
+            200..203 => db.history.whereabouts().move_to_cell(rng.usize(..3)).await.unwrap(),
+            203..206 => db.history.purger().purge().await.unwrap(),
             190..200 => {
                 for (_, pin) in readers.iter().filter(|(id, _)| *id == db.id) {
                     db.check_in(db.history.versions(), pin.version()).await;
@@ -111,9 +112,9 @@ async fn check_everything(db: &Database, version: Version) {
     assert_eq!(history.versions().find(CommitId(7), version).await.unwrap(), None);
     if let Some(next) = later.first() {
         assert_eq!(history.versions().find(next.id, version).await.unwrap(), Some(*next));
-        assert_eq!(history.version_at(next.time).await.unwrap(), *next);
-        if version > history.oldest().await.unwrap().version {
-            assert_eq!(history.version_at(Timestamp(next.time.0 - 1)).await.unwrap(), *commit);
+        assert_eq!(history.times().version_at(next.time).await.unwrap(), *next);
+        if version > history.times().oldest().await.unwrap().version {
+            assert_eq!(history.times().version_at(Timestamp(next.time.0 - 1)).await.unwrap(), *commit);
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::world::{Database, World};
 const LARGE: u32 = 140_000;
 
 async fn has_proof(db: &Database, version: Version) -> bool {
-    db.history.prove(version).await.unwrap();
+    db.history.proofs().prove(version).await.unwrap();
     db.history.versions().summary(version).await.unwrap().proof.is_some()
 }
 
@@ -37,7 +37,7 @@ async fn the_chain_of_older_data_starts_at_the_upgrade() {
         // An owner that has not heard of the upgrade yet must go on with the same chain.
         world.options.may_prove = Arc::new(|| false);
         db.move_to(world.server()).await;
-        db.history.verify(new).await.unwrap();
+        db.history.verifier().verify(new).await.unwrap();
         assert_eq!(db.history.versions().summary(new).await.unwrap().proof, proof);
         assert!(!has_proof(&db, old).await);
     }
@@ -75,5 +75,5 @@ async fn damage_stops_the_digests_but_not_the_fold_and_they_resume_when_it_is_go
     tokio::time::sleep(Duration::from_secs(5)).await;
     let version = db.edit([1]).await.version;
     assert!(has_proof(&db, version).await);
-    db.history.verify(version).await.unwrap();
+    db.history.verifier().verify(version).await.unwrap();
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use pagefold_format::Version;
-use pagefold_history::{Archive, Error, Follower, Pushed};
+use pagefold_format::{PageNo, Version};
+use pagefold_history::{Archive, Error, Follower, Preload, Preloaded, Pushed};
 
 use crate::world::{DAY, Database, World};
 
@@ -55,7 +55,7 @@ async fn a_relay_reads_every_version_exactly_across_folds_and_its_own_takeover()
                     relay = Relay::attach(&world, &mut db).await;
                 }
                 2..12 => db.history.fold().await.unwrap(),
-                12..14 => db.history.set_retention(DAY * rng.u32(1..100)).await.unwrap(),
+                12..14 => db.history.times().set_retention(DAY * rng.u32(1..100)).await.unwrap(),
                 14..34 => {
                     relay.push(&mut db).await;
                     let head = db.head().version;
@@ -88,4 +88,41 @@ async fn a_head_from_the_store_is_not_level_until_its_owner_has_pushed_it() {
     assert!(!pushed.is_level());
     pushed.append(&db.logged[0], |_, _| panic!("it has that record")).await.unwrap();
     assert!(pushed.is_level());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_whose_log_a_later_fold_has_trimmed_is_no_sign_of_damage() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(4).await;
+    let mut relay = Relay::attach(&world, &mut db).await;
+    db.history.fold().await.unwrap();
+    let (_, late) = db.history.versions().manifest_after(None).unwrap();
+    // With a staged commit after it, the relay has to read the log again.
+    db.edit_in_bulk(1..=4).await;
+    for value in db.logged.drain(..) {
+        relay.pushed.append(&value, |_, _| ()).await.unwrap();
+    }
+    db.history.fold().await.unwrap();
+    db.edit([1]).await;
+    relay.pushed.adopt_manifest(late).await.unwrap();
+    relay.push(&mut db).await;
+    for version in 1..=db.head().version.0 {
+        db.check_in(relay.pushed.versions(), Version(version)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_that_come_in_bulk_after_a_preload_are_preloaded_too() {
+    let mut world = World::new();
+    world.options.cache_bytes = 64 << 20;
+    let (mut db, mut preload) = (world.create(0).await, Preload::default());
+    db.load(600).await;
+    for _ in 0..2 {
+        let versions = db.history.versions().clone();
+        while preload.step(&versions).await.unwrap() == Preloaded::Part {}
+        assert!((1..=600).all(|page| versions.cached(PageNo(page), db.head().version).is_some()));
+        db.edit_in_bulk(1..=600).await;
+        assert!(versions.cached(PageNo(2), db.head().version).is_none());
+    }
 }

@@ -73,11 +73,11 @@ async fn a_first_read_needs_the_roots_of_few_layers_however_many_there_are() {
         assert!(requests_to_read(&world, &db, 40, version).await < 25);
         db.check(version).await;
     }
-    db.history.verify_indexes().await.unwrap();
+    db.history.verifier().verify_indexes().await.unwrap();
     for _ in 0..4 {
         world.clock.pass(7 * DAY);
         db.history.collect_now().await.unwrap();
-        db.check(db.history.oldest().await.unwrap().version).await;
+        db.check(db.history.times().oldest().await.unwrap().version).await;
     }
     assert!(db.history.usage().layers < 30);
 }
@@ -174,7 +174,7 @@ async fn a_collection_in_many_steps_survives_a_failure_at_each_with_its_readers_
             db.check_in(db.history.versions(), Version(3)).await;
             for each in [&db, &fork] {
                 each.check_window().await;
-                each.history.verify_indexes().await.unwrap();
+                each.history.verifier().verify_indexes().await.unwrap();
                 each.history.collect_now().await.unwrap();
             }
         }
@@ -224,7 +224,7 @@ async fn a_database_that_is_being_filled_is_not_collected_until_it_has_garbage()
     let (mut world, size) = (World::new(), PageSize::new(4096).unwrap());
     world.options.merge_bytes = 256 << 20;
     let mut db = world.create(1).await;
-    db.history.set_retention(HOUR / 60).await.unwrap();
+    db.history.times().set_retention(HOUR / 60).await.unwrap();
     let mut written = Vec::new();
     for load in 0..80 {
         let pages = (1..=50).map(|page| (load % 40 * 50 + page, Some(db.random_page(size)))).collect();
@@ -244,7 +244,7 @@ async fn a_short_history_gets_fresh_images_only_once_the_disk_lacks_its_packs() 
     let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
     world.options.disk = Some(DiskCache::open(folder.path().into(), 64 << 20).unwrap());
     let mut db = world.create(1).await;
-    db.history.set_retention(HOUR / 60).await.unwrap();
+    db.history.times().set_retention(HOUR / 60).await.unwrap();
     db.load(4000).await;
     db.check(Version(1)).await;
     let loaded = world.stores.bytes_put.load(SeqCst);

@@ -18,12 +18,12 @@ async fn an_answered_time_stays_answered_under_an_owner_whose_clock_is_behind() 
     db.load(10).await;
     world.clock.pass(HOUR);
     let time = world.clock.wall();
-    let answer = db.history.version_at(time).await.unwrap();
+    let answer = db.history.times().version_at(time).await.unwrap();
 
     world.clock.jump(-2 * HOUR_IN_MICROS);
     db.move_to(world.server()).await;
     assert!(db.edit([1]).await.time > time);
-    assert_eq!(db.history.version_at(time).await.unwrap(), answer);
+    assert_eq!(db.history.times().version_at(time).await.unwrap(), answer);
 }
 
 #[tokio::test]
@@ -36,7 +36,7 @@ async fn a_question_about_the_present_waits_for_commits_that_have_their_time() {
     world.clock.pass(HOUR);
 
     let (history, time) = (db.history.clone(), world.clock.wall());
-    let answer = tokio::spawn(async move { history.version_at(time).await });
+    let answer = tokio::spawn(async move { history.times().version_at(time).await });
     tokio::time::sleep(Duration::from_millis(20)).await;
     let commit = db.log(prepared).await;
     assert_eq!(answer.await.unwrap().unwrap(), commit);
@@ -50,7 +50,9 @@ async fn expired_and_future_times_are_refused_with_the_range_that_can_be_opened(
     world.clock.pass(31 * DAY);
     let range = "times from 2027-01-16T08:00:00.000000Z to 2027-02-15T08:00:00.000000Z can be opened";
     for (time, why) in [(db.head().time, "has expired"), (Timestamp(u64::MAX), "is in the future")] {
-        let Err(Error::OutOfRange(message)) = db.history.version_at(time).await else { panic!("{why}") };
+        let Err(Error::OutOfRange(message)) = db.history.times().version_at(time).await else {
+            panic!("{why}")
+        };
         assert!(message.contains(why) && message.ends_with(range), "{message}");
     }
 }
@@ -65,7 +67,7 @@ async fn a_database_idle_for_longer_than_the_window_opens_at_any_time_inside_it(
     db.history.collect_now().await.unwrap();
     for days in [0, 15, 30] {
         let time = Timestamp(world.clock.wall().0 - (days * DAY).as_micros() as u64);
-        assert_eq!(db.history.version_at(time).await.unwrap(), db.head());
+        assert_eq!(db.history.times().version_at(time).await.unwrap(), db.head());
     }
     db.check_window().await;
 }
@@ -94,7 +96,7 @@ async fn jump_forward(pages: u32, is_vouched_for: bool) {
     world.clock.jump(10_000 * HOUR_IN_MICROS);
     let collect = async |db: &Database| {
         if is_vouched_for {
-            db.history.vouch_for(world.clock.wall());
+            db.history.times().vouch_for(world.clock.wall());
         }
         db.history.collect_now().await.unwrap();
     };
@@ -107,7 +109,7 @@ async fn jump_forward(pages: u32, is_vouched_for: bool) {
         db.move_to(world.server()).await;
     }
     let first = db.versions[1].0;
-    assert_eq!(db.history.version_at(first.time).await.unwrap(), first);
+    assert_eq!(db.history.times().version_at(first.time).await.unwrap(), first);
     db.check(Version(1)).await;
 
     // What came before the step expires by the time that passes. The rest does once somebody vouches for it.
@@ -119,11 +121,11 @@ async fn jump_forward(pages: u32, is_vouched_for: bool) {
     assert!(db.history.versions().pin(Version(4)).is_err());
     if !is_vouched_for {
         db.check(Version(5)).await;
-        db.history.vouch_for(world.clock.wall());
+        db.history.times().vouch_for(world.clock.wall());
         collect(&db).await;
     }
-    assert_eq!(db.history.oldest().await.unwrap(), db.head());
-    assert!(matches!(db.history.version_at(db.versions[7].0.time).await, Err(Error::OutOfRange(_))));
+    assert_eq!(db.history.times().oldest().await.unwrap(), db.head());
+    assert!(matches!(db.history.times().version_at(db.versions[7].0.time).await, Err(Error::OutOfRange(_))));
     assert!(world.pack_bytes().await * 10 <= fresh * 13);
     // Three small commits on their own are not worth rewriting the database for.
     assert!(db.history.versions().pin(Version(7)).is_err() || (pages, is_vouched_for) == (1, false));
@@ -135,14 +137,14 @@ async fn a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_prese
         let world = World::new();
         let (mut db, server) = (world.create(1).await, world.server());
         db.move_to(server.clone()).await;
-        db.history.set_retention(20 * SECOND).await.unwrap();
+        db.history.times().set_retention(20 * SECOND).await.unwrap();
         db.load(100).await;
         world.clock.jump(120_000_000);
         let true_time = || Timestamp(world.clock.wall().0 - 120_000_000);
         for _ in 0..60 {
             db.load(100).await;
             world.clock.pass(pause);
-            db.history.vouch_for(true_time());
+            db.history.times().vouch_for(true_time());
             server.trusted_clock().set(true_time());
             db.history.collect_now().await.unwrap();
         }
@@ -154,8 +156,8 @@ async fn a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_prese
         let now = world.clock.wall();
         let (expected, _) = db.versions.iter().rfind(|(commit, _)| commit.time <= now).unwrap();
         // Every commit had been made by now, so that one is no answer. But it is inside the window.
-        assert!(is_unknown(db.history.version_at(now).await));
-        assert!(db.history.oldest().await.unwrap().version <= expected.version);
+        assert!(is_unknown(db.history.times().version_at(now).await));
+        assert!(db.history.times().oldest().await.unwrap().version <= expected.version);
         db.check(expected.version).await;
     }
 }
@@ -172,7 +174,7 @@ async fn an_old_step_of_the_clock_lets_nobody_vouch_for_a_new_one() {
     world.clock.jump(10_000 * HOUR_IN_MICROS);
     for (days, is_kept) in [(0, true), (29, true), (2, false)] {
         world.clock.pass(days * DAY);
-        db.history.vouch_for(world.clock.wall());
+        db.history.times().vouch_for(world.clock.wall());
         db.history.collect_now().await.unwrap();
         assert_eq!(db.history.versions().pin(Version(1)).is_ok(), is_kept);
     }
@@ -190,7 +192,7 @@ async fn vouching_for_a_clock_that_is_overruled_does_not_eat_the_window() {
     server.trusted_clock().compare_with(vec![true_time, true_time]);
     db.load(100).await;
     db.load(100).await;
-    db.history.vouch_for(world.clock.wall());
+    db.history.times().vouch_for(world.clock.wall());
     db.history.collect_now().await.unwrap();
     db.check(Version(1)).await;
 }
@@ -203,13 +205,13 @@ async fn nor_does_it_after_a_crash_with_commits_that_are_not_folded() {
     world.clock.jump(error);
     db.history.collect_now().await.unwrap();
     world.clock.pass(40 * DAY);
-    db.history.set_retention(30 * DAY).await.unwrap();
+    db.history.times().set_retention(30 * DAY).await.unwrap();
     let true_time = Timestamp(world.clock.wall().0 - error as u64);
     server.trusted_clock().compare_with(vec![true_time, true_time]);
     db.load(100).await;
     db.load(100).await;
     db.move_to(server).await;
-    db.history.vouch_for(world.clock.wall());
+    db.history.times().vouch_for(world.clock.wall());
     db.history.collect_now().await.unwrap();
     db.check(Version(1)).await;
 }
@@ -232,7 +234,7 @@ async fn an_outage_that_another_clock_has_made_up_for_cannot_be_vouched_for_agai
         }
         for (days, is_kept) in [(0, true), (29, true), (2, false)] {
             world.clock.pass(days * DAY);
-            db.history.vouch_for(world.clock.wall());
+            db.history.times().vouch_for(world.clock.wall());
             db.history.collect_now().await.unwrap();
             assert_eq!(db.history.versions().pin(Version(1)).is_ok(), is_kept);
         }
@@ -257,9 +259,9 @@ async fn restarts_of_a_lone_server_do_not_keep_an_outage_from_being_vouched_for(
             world.clock.pass(HOUR);
         }
     }
-    db.history.vouch_for(world.clock.wall());
+    db.history.times().vouch_for(world.clock.wall());
     db.history.collect_now().await.unwrap();
-    assert!(matches!(db.history.version_at(db.versions[1].0.time).await, Err(Error::OutOfRange(_))));
+    assert!(matches!(db.history.times().version_at(db.versions[1].0.time).await, Err(Error::OutOfRange(_))));
     db.check_window().await;
 }
 
@@ -267,7 +269,7 @@ async fn restarts_of_a_lone_server_do_not_keep_an_outage_from_being_vouched_for(
 async fn a_trusted_clock_lets_a_new_owner_count_the_time_before_it_came() {
     let world = World::new();
     let mut db = world.create(1).await;
-    db.history.set_retention(HOUR).await.unwrap();
+    db.history.times().set_retention(HOUR).await.unwrap();
     db.load(100).await;
     db.load(100).await;
     db.history.close();
@@ -276,7 +278,7 @@ async fn a_trusted_clock_lets_a_new_owner_count_the_time_before_it_came() {
     // The other machine's clock is the wrong one.
     server.trusted_clock().set(Timestamp(u64::MAX));
     db.move_to(server).await;
-    assert!(matches!(db.history.version_at(db.head().time).await, Err(Error::OutOfRange(_))));
+    assert!(matches!(db.history.times().version_at(db.head().time).await, Err(Error::OutOfRange(_))));
     db.load(100).await;
     db.history.collect_now().await.unwrap();
     assert!(db.history.versions().pin(Version(1)).is_err());
@@ -287,7 +289,7 @@ async fn a_trusted_clock_lets_a_new_owner_count_the_time_before_it_came() {
 async fn an_outage_is_believed_after_one_window_if_another_clock_agrees() {
     let world = World::new();
     let mut db = world.create(1).await;
-    db.history.set_retention(HOUR).await.unwrap();
+    db.history.times().set_retention(HOUR).await.unwrap();
     world.clock.pass(DAY);
     db.move_to(world.server()).await;
     db.load(100).await;
@@ -296,7 +298,7 @@ async fn an_outage_is_believed_after_one_window_if_another_clock_agrees() {
     db.history.collect_now().await.unwrap();
     assert!(db.history.versions().pin(Version(1)).is_ok());
 
-    db.history.vouch_for(world.clock.wall());
+    db.history.times().vouch_for(world.clock.wall());
     db.history.collect_now().await.unwrap();
     assert!(db.history.versions().pin(Version(1)).is_err());
 }
@@ -414,7 +416,7 @@ async fn an_overruled_clock_that_another_is_ahead_of_neither_eats_the_window_nor
     server.trusted_clock().compare_with(vec![time, time, time, further]);
     server.trusted_clock().second(further);
     assert_eq!(server.trusted_clock().now(), Some(time));
-    assert!(db.history.sure_time().0 < time.0 + 1_000_000);
+    assert!(db.history.times().sure_time().0 < time.0 + 1_000_000);
     db.history.collect_now().await.unwrap();
     db.check(Version(1)).await;
 }
@@ -472,14 +474,14 @@ async fn the_times_of_commits_that_a_wrong_date_has_dragged_ahead_are_refused_fo
 
         world.clock.jump(48 * HOUR_IN_MICROS);
         match is_read {
-            true => _ = db.history.version_at(world.clock.wall()).await.unwrap(),
+            true => _ = db.history.times().version_at(world.clock.wall()).await.unwrap(),
             false => _ = db.edit([1]).await,
         }
         world.clock.jump(-48 * HOUR_IN_MICROS);
         let dragged = db.edit([1]).await;
         world.clock.pass(HOUR);
         let after = world.clock.wall();
-        assert!(is_unknown(db.history.version_at(after).await));
+        assert!(is_unknown(db.history.times().version_at(after).await));
 
         // The wrong date has come, and the owner and its fork's are new.
         world.clock.pass(3 * DAY);
@@ -487,10 +489,10 @@ async fn the_times_of_commits_that_a_wrong_date_has_dragged_ahead_are_refused_fo
         let later = db.edit([1]).await;
         let fork = db.fork(later.version, 2, world.server()).await;
         for history in [&db.history, &fork.history] {
-            assert!(is_unknown(history.version_at(after).await));
-            assert_eq!(history.version_at(before).await.unwrap(), sound);
-            assert_eq!(history.version_at(dragged.time).await.unwrap(), dragged);
-            assert_eq!(history.version_at(Timestamp(later.time.0 - 1)).await.unwrap(), dragged);
+            assert!(is_unknown(history.times().version_at(after).await));
+            assert_eq!(history.times().version_at(before).await.unwrap(), sound);
+            assert_eq!(history.times().version_at(dragged.time).await.unwrap(), dragged);
+            assert_eq!(history.times().version_at(Timestamp(later.time.0 - 1)).await.unwrap(), dragged);
         }
         db.check(dragged.version).await;
     }
@@ -509,7 +511,7 @@ async fn they_are_though_nobody_asks_until_that_date_has_come_and_another_owner_
     let after = world.clock.wall();
     tokio::time::sleep(Duration::from_secs(120)).await;
     world.clock.pass(3 * DAY);
-    assert!(is_unknown(db.history.version_at(after).await));
+    assert!(is_unknown(db.history.times().version_at(after).await));
 }
 
 #[tokio::test]
@@ -525,7 +527,7 @@ async fn a_date_that_is_only_behind_puts_no_time_in_doubt() {
         world.clock.jump(-hours * HOUR_IN_MICROS);
         db.move_to(world.server()).await;
         db.edit([1]).await;
-        assert_eq!(db.history.version_at(time).await.unwrap(), first);
+        assert_eq!(db.history.times().version_at(time).await.unwrap(), first);
     }
 }
 
@@ -533,14 +535,14 @@ async fn a_date_that_is_only_behind_puts_no_time_in_doubt() {
 async fn a_date_that_jumps_ahead_refuses_nothing_as_expired() {
     let world = World::new();
     let mut db = world.create(1).await;
-    db.history.set_retention(200 * SECOND).await.unwrap();
+    db.history.times().set_retention(200 * SECOND).await.unwrap();
     db.load(10).await;
     let first = db.head();
     db.edit([1]).await;
     world.clock.jump(250_000_000);
     for (seconds, is_open) in [(199, true), (2, false)] {
         world.clock.pass(seconds * SECOND);
-        assert_eq!(db.history.version_at(first.time).await.is_ok(), is_open);
+        assert_eq!(db.history.times().version_at(first.time).await.is_ok(), is_open);
     }
 }
 
@@ -548,7 +550,7 @@ async fn a_date_that_jumps_ahead_refuses_nothing_as_expired() {
 async fn nor_does_one_that_is_put_right_after_a_restart() {
     let world = World::new();
     let mut db = world.create(1).await;
-    db.history.set_retention(25 * SECOND).await.unwrap();
+    db.history.times().set_retention(25 * SECOND).await.unwrap();
     db.load(10).await;
     world.clock.jump(-50_000_000);
     world.clock.pass(30 * SECOND);
@@ -556,7 +558,7 @@ async fn nor_does_one_that_is_put_right_after_a_restart() {
     let replaced = db.edit([1]).await;
     db.edit([1]).await;
     world.clock.jump(50_000_000);
-    assert!(db.history.oldest().await.unwrap().version <= replaced.version);
+    assert!(db.history.times().oldest().await.unwrap().version <= replaced.version);
 }
 
 #[tokio::test]
@@ -565,7 +567,7 @@ async fn what_a_slow_clock_dates_has_its_whole_window_though_the_others_word_is_
     for (behind, has_started_behind) in [(4_000_000, false), (50_000_000, true)] {
         let world = World::new();
         let (mut db, mut server) = (world.create(1).await, world.server());
-        db.history.set_retention(40 * SECOND).await.unwrap();
+        db.history.times().set_retention(40 * SECOND).await.unwrap();
         db.load(10).await;
         world.clock.pass(HOUR);
         let word = Timestamp(world.clock.wall().0 - 5_000_000);
@@ -584,7 +586,7 @@ async fn what_a_slow_clock_dates_has_its_whole_window_though_the_others_word_is_
             let next = world.server();
             next.trusted_clock().second(world.clock.wall());
             db.move_to(next).await;
-            assert_eq!(db.history.oldest().await.unwrap().version <= replaced.version, is_open);
+            assert_eq!(db.history.times().oldest().await.unwrap().version <= replaced.version, is_open);
         }
     }
 }
@@ -608,11 +610,11 @@ async fn all_the_times_at_which_the_date_was_ahead_are_refused_though_some_of_th
         }
         world.clock.jump(-HOUR_IN_MICROS);
         for time in doubtful {
-            assert!(is_unknown(db.history.version_at(time).await));
+            assert!(is_unknown(db.history.times().version_at(time).await));
         }
     }
     for (time, commit) in sound {
-        assert_eq!(db.history.version_at(time).await.unwrap(), commit);
+        assert_eq!(db.history.times().version_at(time).await.unwrap(), commit);
     }
 }
 
@@ -654,7 +656,7 @@ async fn they_are_refused_too_if_the_date_leapt_while_no_server_ran() {
             Then::Restarts => db.move_to(world.server()).await,
         }
         for time in doubtful {
-            assert!(is_unknown(db.history.version_at(time).await), "{then:?}");
+            assert!(is_unknown(db.history.times().version_at(time).await), "{then:?}");
         }
 
         world.clock.pass(2 * HOUR);
@@ -662,7 +664,7 @@ async fn they_are_refused_too_if_the_date_leapt_while_no_server_ran() {
         world.clock.pass(2 * HOUR);
         for commit in [sound, later] {
             let time = Timestamp(commit.time.0 + HOUR_IN_MICROS as u64);
-            assert_eq!(db.history.version_at(time).await.unwrap(), commit, "{then:?}");
+            assert_eq!(db.history.times().version_at(time).await.unwrap(), commit, "{then:?}");
         }
     }
 }
@@ -678,7 +680,7 @@ async fn a_downtime_puts_no_time_in_doubt_and_neither_does_a_later_jump_that_dat
     for hours in [0, 2, -2] {
         world.clock.pass(HOUR);
         world.clock.jump(hours * HOUR_IN_MICROS);
-        assert_eq!(db.history.version_at(Timestamp(commit.time.0 + 1)).await.unwrap(), commit);
+        assert_eq!(db.history.times().version_at(Timestamp(commit.time.0 + 1)).await.unwrap(), commit);
     }
 }
 
@@ -714,7 +716,7 @@ async fn after_any_steps_that_end_at_the_right_date_a_time_is_exact_or_refused()
         db.move_to(world.server()).await;
         truths.push((world.clock.wall(), db.head(), true));
         for (time, commit, must_open) in truths {
-            match db.history.version_at(time).await {
+            match db.history.times().version_at(time).await {
                 Ok(answer) => assert_eq!(answer, commit, "seed {seed}"),
                 Err(refusal) if must_open => panic!("seed {seed}: {refusal}"),
                 refusal => assert!(is_unknown(refusal), "seed {seed}"),
@@ -735,11 +737,11 @@ async fn a_date_that_goes_wrongly_back_after_a_downtime_costs_no_time_once_it_is
     db.edit([1]).await;
     let time = Timestamp(first.time.0 + 1);
     world.clock.jump(-HOUR_IN_MICROS);
-    assert!(is_unknown(db.history.version_at(time).await));
+    assert!(is_unknown(db.history.times().version_at(time).await));
     world.clock.jump(HOUR_IN_MICROS);
-    assert_eq!(db.history.version_at(time).await.unwrap(), first);
+    assert_eq!(db.history.times().version_at(time).await.unwrap(), first);
     db.move_to(world.server()).await;
-    assert_eq!(db.history.version_at(time).await.unwrap(), first);
+    assert_eq!(db.history.times().version_at(time).await.unwrap(), first);
 }
 
 #[tokio::test]
@@ -753,7 +755,7 @@ async fn a_date_that_was_ahead_from_the_creation_puts_all_in_doubt_and_one_that_
         db.edit([1]).await;
         world.clock.pass(DAY);
         world.clock.jump(-seconds * 1_000_000);
-        let answer = db.history.version_at(time).await;
+        let answer = db.history.times().version_at(time).await;
         assert!(if is_drift { answer.is_ok() } else { is_unknown(answer) });
     }
 }
@@ -816,10 +818,10 @@ async fn a_date_that_was_behind_from_a_boot_bars_the_times_just_after_its_commit
     for _ in 0..2 {
         world.clock.pass(HOUR);
         for time in near {
-            assert!(is_unknown(db.history.version_at(time).await));
+            assert!(is_unknown(db.history.times().version_at(time).await));
         }
         for (time, commit) in [(before, sound), (far, commit), (Timestamp(later.time.0 + 1), later)] {
-            assert_eq!(db.history.version_at(time).await.unwrap(), commit);
+            assert_eq!(db.history.times().version_at(time).await.unwrap(), commit);
         }
         db.move_to(world.server()).await;
     }
@@ -839,10 +841,10 @@ async fn a_step_ahead_bars_no_earlier_time_if_it_is_taken_back_or_sets_the_date_
         }
         for seconds in steps {
             world.clock.jump(seconds * 1_000_000);
-            db.history.oldest().await.unwrap();
+            db.history.times().oldest().await.unwrap();
         }
         for time in near {
-            assert!(db.history.version_at(time).await.is_ok(), "{steps:?}");
+            assert!(db.history.times().version_at(time).await.is_ok(), "{steps:?}");
         }
     }
 }
@@ -861,8 +863,8 @@ async fn nor_does_it_bar_one_at_which_two_other_machines_bore_the_date_out() {
     }
     world.clock.jump(30_000_000);
     server.trusted_clock().compare_with(vec![world.clock.wall(); 2]);
-    assert!(db.history.version_at(times[0]).await.is_ok());
-    assert!(is_unknown(db.history.version_at(times[9]).await));
+    assert!(db.history.times().version_at(times[0]).await.is_ok());
+    assert!(is_unknown(db.history.times().version_at(times[9]).await));
 }
 
 #[tokio::test]
@@ -872,14 +874,14 @@ async fn a_date_that_was_put_back_costs_after_a_reboot_only_the_times_just_after
     db.load(10).await;
     world.clock.pass(HOUR);
     world.clock.jump(-8_000_000);
-    db.history.oldest().await.unwrap();
+    db.history.times().oldest().await.unwrap();
     let (near, (far, commit)) = two_commits(&world, &mut db).await;
     for _ in 0..2 {
         db.move_to(world.server()).await;
         for time in near {
-            assert!(is_unknown(db.history.version_at(time).await));
+            assert!(is_unknown(db.history.times().version_at(time).await));
         }
-        assert_eq!(db.history.version_at(far).await.unwrap(), commit);
+        assert_eq!(db.history.times().version_at(far).await.unwrap(), commit);
         db.history.fold().await.unwrap();
     }
 }
@@ -905,8 +907,8 @@ async fn a_commit_of_a_passing_owner_that_the_others_say_is_slow_shows_at_no_ear
         world.clock.jump(40_000_000);
         world.clock.pass(HOUR);
         db.move_to(world.server()).await;
-        assert!(is_unknown(db.history.version_at(Timestamp(word[0].0 - 1)).await));
-        assert_eq!(db.history.version_at(Timestamp(word[0].0 + 5_000_000)).await.unwrap(), commit);
+        assert!(is_unknown(db.history.times().version_at(Timestamp(word[0].0 - 1)).await));
+        assert_eq!(db.history.times().version_at(Timestamp(word[0].0 + 5_000_000)).await.unwrap(), commit);
     }
 }
 
@@ -925,8 +927,8 @@ async fn a_commit_of_a_new_owner_whose_date_has_just_stepped_ahead_is_missing_at
     world.clock.jump(-40_000_000);
     world.clock.pass(HOUR);
     db.move_to(world.server()).await;
-    assert!(is_unknown(db.history.version_at(Timestamp(made.0 + 1)).await));
-    assert_eq!(db.history.version_at(Timestamp(made.0 + 45_000_000)).await.unwrap(), commit);
+    assert!(is_unknown(db.history.times().version_at(Timestamp(made.0 + 1)).await));
+    assert_eq!(db.history.times().version_at(Timestamp(made.0 + 45_000_000)).await.unwrap(), commit);
 }
 
 #[tokio::test]
@@ -947,14 +949,14 @@ async fn a_time_after_a_step_waits_for_the_other_machines_to_judge_that() {
         let time = Timestamp(commit.time.0 + 1);
         for _ in 0..3 {
             world.clock.pass(3 * SECOND);
-            assert!(matches!(db.history.version_at(time).await, Err(Error::Unavailable(_))));
+            assert!(matches!(db.history.times().version_at(time).await, Err(Error::Unavailable(_))));
             hear(8_000_000 * u64::from(!is_common));
             if is_common {
                 break;
             }
         }
-        assert_eq!(db.history.version_at(time).await.unwrap(), commit);
+        assert_eq!(db.history.times().version_at(time).await.unwrap(), commit);
         let true_time = Timestamp(commit.time.0 - 7_000_000);
-        assert!(is_unknown(db.history.version_at(true_time).await));
+        assert!(is_unknown(db.history.times().version_at(true_time).await));
     }
 }

@@ -444,7 +444,7 @@ impl Database {
         let version = self.head().version.next();
         Commit {
             version,
-            time: self.history.stamp(version),
+            time: self.history.times().stamp(version),
             id: CommitId(self.rng.u128(..)),
             shape,
             checksum,
@@ -489,7 +489,7 @@ impl Database {
     pub async fn check_proof(&self, version: Version) {
         let Some(previous) = version.0.checked_sub(1) else { return };
         let (commit, pages) = &self.versions[version.0 as usize];
-        self.history.prove(version).await.unwrap();
+        self.history.proofs().prove(version).await.unwrap();
         let Summary { author, proof, .. } = self.history.versions().summary(version).await.unwrap();
         let proof = proof.unwrap_or_else(|| panic!("version {version} has no proof"));
         let content: ContentHash = pages.iter().map(|(number, page)| (PageNo(*number), page)).collect();
@@ -504,7 +504,7 @@ impl Database {
     }
 
     pub async fn check_window(&self) {
-        for version in self.history.oldest().await.unwrap().version.0..=self.head().version.0 {
+        for version in self.history.times().oldest().await.unwrap().version.0..=self.head().version.0 {
             self.check(Version(version)).await;
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use pagefold_bytecode::Opcode::{self, *};
 use pagefold_bytecode::affinity::{NUMERIC, REAL};
-use pagefold_bytecode::{LONGEST_VALUE, P4, Sorting, Value};
+use pagefold_bytecode::{Function, LONGEST_VALUE, Origin, P4, Sorting, Value};
 use pagefold_format::tree::Collation;
 
 use super::{Flow, Machine, Outcome, Run};
@@ -19,6 +19,13 @@ const MOST_REGISTERS: usize = 1 << 20;
 const MOST_ROWIDS: usize = 1 << 20;
 /// A call of one of SQLite's functions takes about as long as so many instructions.
 const STEPS_FOR_A_CALL: usize = 20;
+
+/// SQLite's own functions that a dry run leaves alone, since they read the clock, a setting or a subtype. For a guess they will do.
+#[rustfmt::skip]
+const NEARLY_REPEATABLE: &[&str] = &[
+    "->", "ceil", "ceiling", "char", "concat", "concat_ws", "date", "datetime", "floor", "format", "json_array_length",
+    "json_extract", "json_type", "julianday", "max", "min", "mod", "printf", "strftime", "time", "unixepoch",
+];
 
 /// Flags, by the names that SQLite's source gives them.
 const OPFLAG_PERMUTE: u16 = 0x01;
@@ -257,7 +264,8 @@ impl Machine {
             _ => {
                 let arguments = function.arguments.map(|count| registers.values(p2..p2 + i32::from(count)));
                 let is_plain = |value: &Value| *value != Value::Unknown && value.length() <= LONGEST_VALUE;
-                let arguments = arguments.filter(|it| it.iter().all(is_plain) && function.is_repeatable(it));
+                let arguments =
+                    arguments.filter(|it| it.iter().all(is_plain) && is_foreseeable(function, it));
                 let result = arguments.map(|arguments| {
                     run.spent += STEPS_FOR_A_CALL;
                     run.functions.call(&function.name, &arguments)
@@ -266,6 +274,11 @@ impl Machine {
             }
         }
     }
+}
+
+fn is_foreseeable(function: &Function, arguments: &[Value]) -> bool {
+    function.is_repeatable(arguments)
+        || function.origin == Origin::Builtin && NEARLY_REPEATABLE.contains(&function.name.as_str())
 }
 
 /// Whether a comparison's opcode jumps for operands in this order.

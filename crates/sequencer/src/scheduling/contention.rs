@@ -1,11 +1,12 @@
 //! Whether a database has several writers, and whether its schema is being changed among them.
 //!
 //! A writer that takes itself to be alone goes by pages, and loses to whoever overlaps it. On a quiet site that happens
-//! to a few requests in a hundred, so other writers are remembered for minutes. See journal/few-busy-errors.md.
+//! to a few requests in a hundred, so other writers are remembered for minutes, or until one has long been alone.
+//! See journal/few-busy-errors.md.
 
 use std::time::Instant;
 
-use super::tuning::{CONTENTION_MEMORY, OVERLAP_MEMORY, SCHEMA_MEMORY};
+use super::tuning::{CONTENTION_MEMORY, LONE_COMMITS, OVERLAP_MEMORY, SCHEMA_MEMORY};
 
 #[derive(Default)]
 pub struct Contention {
@@ -14,6 +15,8 @@ pub struct Contention {
     overlap: Option<Instant>,
     /// The last two processes to commit that are still connected, the later first.
     committers: [Option<(u64, Instant)>; 2],
+    /// How many commits the later has made since there was any sign of another writer.
+    lone_commits: u32,
     schema_change: Option<Instant>,
 }
 
@@ -29,12 +32,16 @@ impl Contention {
     }
 
     pub fn note_overlap(&mut self, now: Instant) {
-        self.overlap = Some(now);
+        (self.overlap, self.lone_commits) = (Some(now), 0);
     }
 
     pub fn note_commit(&mut self, link: u64, now: Instant) {
         if let Some(other) = self.committers[0].replace((link, now)).filter(|(other, _)| *other != link) {
-            self.committers[1] = Some(other);
+            (self.committers[1], self.lone_commits) = (Some(other), 0);
+        }
+        self.lone_commits = self.lone_commits.saturating_add(1);
+        if self.lone_commits >= LONE_COMMITS {
+            (self.overlap, self.committers[1]) = (None, None);
         }
     }
 
@@ -70,5 +77,20 @@ mod tests {
         assert!(contention.is_expected(later) && !contention.is_expected(now + OVERLAP_MEMORY));
         contention.forget(1);
         assert!(!contention.is_expected(later));
+    }
+
+    #[test]
+    fn a_process_is_alone_again_after_an_unbroken_run_of_commits() {
+        let (mut contention, now) = (Contention::default(), Instant::now());
+        let nearly_enough = |it: &mut Contention| (1..LONE_COMMITS).for_each(|_| it.note_commit(1, now));
+        nearly_enough(&mut contention);
+        contention.note_commit(2, now);
+        nearly_enough(&mut contention);
+        assert!(contention.is_expected(now));
+        contention.note_overlap(now);
+        nearly_enough(&mut contention);
+        assert!(contention.is_expected(now));
+        contention.note_commit(1, now);
+        assert!(!contention.is_expected(now));
     }
 }

@@ -162,11 +162,6 @@ impl Scheduler {
             writer.is_some_and(|it| matches!(it.state, State::Waiting { .. }))
         };
         self.allocations.note_commit(id, &max_rowids, is_held_up);
-        // Each writer of a busy row takes it through the whole line, so that row serves the fewer the longer the line is.
-        if self.writers.get(&id).is_some_and(|it| it.overlong_wait().is_some()) && self.has_line_for_lock(id)
-        {
-            self.allocations.shorten_lines_of(id);
-        }
         self.allocations.release(id, Some(version), now);
         max_rowids.into_iter().for_each(|(table, max_rowid)| _ = self.allocations.settle(table, max_rowid));
         self.wake_nudged(now);

@@ -54,11 +54,17 @@ impl Scheduler {
     /// Moves the limit by one for a commit. It rises only for as long as most of it is used.
     pub(super) fn steer_intake(&mut self, has_waited: bool, now: Instant) {
         let is_needed = self.taken_in() >= LOWEST_LIMIT / 2 + self.intake.extra;
-        let Intake { extra, in_line, moved, .. } = &mut self.intake;
-        *extra = if is_needed && *in_line < LONG_LINES { *extra + 1 } else { extra.saturating_sub(1) };
+        let may_rise = is_needed && !self.are_lines_long();
+        let Intake { extra, moved, .. } = &mut self.intake;
+        *extra = if may_rise { *extra + 1 } else { extra.saturating_sub(1) };
         if has_waited {
             *moved = Some(now);
         }
+    }
+
+    /// Whether so many waited at the last tick that their lines decide how many are taken in.
+    pub(super) fn are_lines_long(&self) -> bool {
+        self.intake.in_line >= LONG_LINES
     }
 
     fn taken_in(&self) -> usize {

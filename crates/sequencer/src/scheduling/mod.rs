@@ -23,10 +23,12 @@ mod piggybacks;
 mod protection;
 mod random;
 mod reserved;
+mod respite;
 mod rowid_allocations;
 mod rows;
 mod saving;
 mod slow_writers;
+mod stragglers;
 mod tree_locks;
 mod trees;
 pub mod tuning;
@@ -59,6 +61,7 @@ pub use self::reserved::Prospect;
 use self::reserved::Reserved;
 use self::rowid_allocations::RowidAllocations;
 use self::slow_writers::SlowWriters;
+use self::stragglers::Stragglers;
 use self::trees::Trees;
 use self::tuning::silence::{HEARTBEAT_TIMEOUT, SILENCE_MEMORY, USUAL_SILENCES};
 use self::tuning::{AT_ONCE, HEAD_START, headroom};
@@ -108,6 +111,7 @@ pub struct Scheduler {
     intake: Intake,
     losses: LossRate,
     slow_writers: SlowWriters,
+    stragglers: Stragglers,
     /// Who has trees to itself, each with the last commit before it got them.
     tree_lockers: Vec<(WriterId, Version)>,
     protected: Protected,
@@ -344,6 +348,7 @@ impl Scheduler {
                 self.end_unless_slow(id, now);
             }
         }
+        self.pass_stragglers(now);
         self.watch_protected(now);
         self.end_long_drains(now);
         self.pass_stalls_at_trees(now);
@@ -360,18 +365,30 @@ impl Scheduler {
         let Some(writer @ &Writer { state: State::Running { heard }, .. }) = self.writers.get(&id) else {
             return;
         };
-        let held = || self.trees_held_by(id).chain(writer.leaves.iter().map(|(_, tree)| *tree));
+        let learned = self.learned_lease(id, writer, now);
+        let is_alive = now <= heard.max(writer.last_heartbeat) + HEARTBEAT_TIMEOUT;
+        if !is_alive || now > heard.min(writer.since + learned) + learned {
+            self.lapse(id, heard, now);
+        }
+    }
+
+    fn learned_lease(&self, id: WriterId, writer: &Writer, now: Instant) -> Duration {
         // Any writer of a table's ids may be the slow one. But if its rows are, it can be told by its having lost before.
         let for_ids = self.slow_writers.lease(self.allocations.tables_of(id), true, now);
-        let learned = for_ids.max(self.slow_writers.lease(held(), writer.losses > 0, now));
-        let is_alive = now <= heard.max(writer.last_heartbeat) + HEARTBEAT_TIMEOUT;
-        if is_alive && now <= heard.min(writer.since + learned) + learned {
-            return;
-        }
-        let (trees, lease) = (held().collect(), writer.lease(self.lease).max(learned));
-        self.slow_writers.lapsed(id, trees, heard, lease);
+        for_ids.max(self.slow_writers.lease(self.trees_used_by(id, writer), writer.losses > 0, now))
+    }
+
+    /// Passes on all that a writer holds, which was last heard of then.
+    fn lapse(&mut self, id: WriterId, heard: Instant, now: Instant) {
+        let writer = &self.writers[&id];
+        let lease = writer.lease(self.lease).max(self.learned_lease(id, writer, now));
+        self.slow_writers.lapsed(id, self.trees_used_by(id, writer).collect(), heard, lease);
         self.end(id, now);
         self.lapsed = Some(id);
+    }
+
+    fn trees_used_by(&self, id: WriterId, writer: &Writer) -> impl Iterator<Item = PageNo> {
+        self.trees_held_by(id).chain(writer.leaves.iter().map(|(_, tree)| *tree))
     }
 
     /// The trees in which a writer has a rowid allocation, or has or awaits a range lock.

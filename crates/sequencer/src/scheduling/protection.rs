@@ -15,8 +15,9 @@ use pagefold_protocol::protection::{Indexing, TreeSet};
 use super::concurrency_limit::Outcome;
 use super::database_lock::{BESIDE_OTHERS, Entry};
 use super::lock_table::Resource;
+use super::respite::{Obstruction, Respite};
 use super::tuning::exclusive::{DRAIN, FREE};
-use super::writer::Wait;
+use super::writer::{Place, Wait};
 use super::{Scheduler, WriterId};
 
 /// Each commit is compared with all of them, and a client chooses how many trees it names. Any more go unprotected.
@@ -25,9 +26,13 @@ const MOST_BYTES_EACH: usize = 64 << 10;
 /// A reservation that names more trees than this is taken to be for all.
 const MOST_FORETOLD: usize = 128;
 
-/// The protected writers, in the order in which they came.
 #[derive(Default)]
-pub struct Protected(Vec<Holder>);
+pub struct Protected {
+    /// The protected writers, in the order in which they came.
+    holders: Vec<Holder>,
+    /// What those owe who have lately ended.
+    respites: Vec<Respite>,
+}
 
 struct Holder {
     id: WriterId,
@@ -39,19 +44,22 @@ struct Holder {
     indexing: Option<Indexing>,
     /// Until when it may stay alone, if it has been let be so for a change of the schema.
     alone_until: Option<Instant>,
+    /// Until when it has only its place, and lets others into its trees.
+    starts_at: Option<Instant>,
+    obstruction: Obstruction,
 }
 
 impl Protected {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.holders.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|holder| bytes_of(&holder.trees)).sum()
+        self.holders.iter().map(|holder| bytes_of(&holder.trees)).sum()
     }
 
     pub fn writers(&self) -> impl Iterator<Item = WriterId> {
-        self.0.iter().map(|holder| holder.id)
+        self.holders.iter().map(|holder| holder.id)
     }
 
     pub fn trees_of(&self, id: WriterId) -> Option<&TreeSet> {
@@ -59,11 +67,15 @@ impl Protected {
     }
 
     pub fn rename(&mut self, old: WriterId, new: WriterId) {
-        self.0.iter_mut().filter(|holder| holder.id == old).for_each(|holder| holder.id = new);
+        self.holders.iter_mut().filter(|holder| holder.id == old).for_each(|holder| holder.id = new);
     }
 
     fn get(&self, id: WriterId) -> Option<&Holder> {
-        self.0.iter().find(|holder| holder.id == id)
+        self.holders.iter().find(|holder| holder.id == id)
+    }
+
+    fn get_mut(&mut self, id: WriterId) -> Option<&mut Holder> {
+        self.holders.iter_mut().find(|holder| holder.id == id)
     }
 }
 
@@ -108,21 +120,21 @@ impl Scheduler {
     ///
     /// One that is alone stays so for one lease at most. Most changes of the schema are over by then, and cost nobody an attempt.
     pub fn protect_trees(&mut self, id: WriterId, trees: &TreeSet, now: Instant) {
-        let has_room = (self.protected.0.len() < MOST_PROTECTED || self.is_protected(id))
+        let has_room = (self.protected.holders.len() < MOST_PROTECTED || self.is_protected(id))
             && bytes_of(trees) <= MOST_BYTES_EACH;
         if self.lease.is_zero() || !has_room || !self.exclusive_budget.permits(now) {
             return;
         }
         let (mut trees, granted_at) = (trees.clone(), self.head);
         trees.add(PageNo::FIRST, false);
-        match self.protected.0.iter_mut().find(|holder| holder.id == id) {
+        match self.protected.holders.iter_mut().find(|holder| holder.id == id) {
             Some(holder) if holder.trees == trees => {}
             Some(holder) => (holder.trees, holder.granted_at) = (trees, granted_at),
             None => {
                 let sole = self.writers.get(&id).filter(|_| self.is_sole(id));
                 let alone_until =
                     sole.map(|it| if it.drains_since.is_some() { now } else { it.since } + self.lease);
-                self.protected.0.push(Holder {
+                self.protected.holders.push(Holder {
                     id,
                     trees,
                     since: now,
@@ -130,6 +142,8 @@ impl Scheduler {
                     awaits_reserved: false,
                     indexing: None,
                     alone_until,
+                    starts_at: None,
+                    obstruction: Obstruction::default(),
                 });
                 // Its trees are all that it needs. The leaf of `sqlite_sequence`, for one, it must not keep.
                 self.leave_class(id, Outcome::Ended, now);
@@ -138,9 +152,33 @@ impl Scheduler {
         }
     }
 
+    /// Has one that has just been protected first let those in whom the last holder of its trees has kept waiting.
+    pub fn grant_respite(&mut self, id: WriterId, now: Instant) {
+        let Protected { holders, respites } = &self.protected;
+        let saving = holders.iter().filter(|it| self.has_committed(it.id));
+        let owed = saving.filter_map(|it| it.obstruction.respite(now)).chain(respites.iter().cloned());
+        let is_its =
+            |it: &Respite| self.protected.trees_of(id).is_some_and(|own| !own.used.is_disjoint(&it.roots));
+        let starts_at = owed.filter(is_its).map(|it| it.until).max();
+        self.protected.get_mut(id).into_iter().for_each(|holder| holder.starts_at = starts_at);
+    }
+
+    /// Whether that is over. If not, it has been made to wait.
+    pub fn has_outwaited_respite(&mut self, id: WriterId, now: Instant) -> bool {
+        let Some(holder) = self.protected.get_mut(id).filter(|it| it.starts_at.is_some()) else {
+            return true;
+        };
+        if holder.starts_at > Some(now) {
+            self.wait(id, Place::Tick, now);
+            return false;
+        }
+        (holder.starts_at, holder.granted_at) = (None, self.head);
+        true
+    }
+
     /// Notes whether a protected writer could follow the commits of those who have the exclusive lock.
     pub fn note_indexing(&mut self, id: WriterId, indexing: Option<Indexing>, now: Instant) {
-        let holder = self.protected.0.iter_mut().find(|it| it.id == id && it.indexing != indexing);
+        let holder = self.protected.holders.iter_mut().find(|it| it.id == id && it.indexing != indexing);
         if let Some(holder) = holder {
             holder.indexing = indexing;
             self.wake_followers(id, |wait| matches!(wait, Wait::Protected(_) | Wait::Database), now);
@@ -160,13 +198,18 @@ impl Scheduler {
             return true;
         }
         let alone_since = self.writers.get(&id).filter(|_| self.is_sole(id)).map(|writer| writer.arrived);
-        let seniors = self.protected.0.iter().take_while(|holder| holder.id != id);
+        let seniors = self.protected.holders.iter().take_while(|holder| holder.id != id);
         let obstacle = seniors
             .filter(|holder| {
-                !self.has_committed(holder.id) && alone_since.is_none_or(|since| holder.since < since)
+                !self.has_committed(holder.id)
+                    && holder.starts_at <= Some(now)
+                    && alone_since.is_none_or(|since| holder.since < since)
             })
             .find_map(|holder| Some((holder.id, first_changed(&holder.trees.used)?)));
         let Some((holder, root)) = obstacle else { return true };
+        if root != PageNo::FIRST && !self.is_protected(id) {
+            self.protected.get_mut(holder).into_iter().for_each(|it| it.obstruction.note(root, now));
+        }
         self.stop_being_alone(id, now);
         !self.wait_for_holder(id, holder, root, now)
     }
@@ -199,7 +242,7 @@ impl Scheduler {
         });
         let has_to_wait =
             promised.first().is_some_and(|other| self.follow(id, *other, Wait::Reservation, now));
-        for holder in self.protected.0.iter_mut().filter(|holder| holder.id == id) {
+        for holder in self.protected.holders.iter_mut().filter(|holder| holder.id == id) {
             if std::mem::replace(&mut holder.awaits_reserved, has_to_wait) {
                 holder.granted_at = self.head;
             }
@@ -281,7 +324,8 @@ impl Scheduler {
 
     /// Ends the moments alone that are over, and charges the budget for those who keep others waiting.
     pub(super) fn watch_protected(&mut self, now: Instant) {
-        let holders: Vec<_> = self.protected.0.iter().map(|it| (it.id, it.since, it.alone_until)).collect();
+        let holders: Vec<_> =
+            self.protected.holders.iter().map(|it| (it.id, it.since, it.alone_until)).collect();
         for (id, since, alone_until) in holders {
             if !self.exclusive_budget.permits(now) {
                 self.end_protection(id, now);
@@ -300,15 +344,18 @@ impl Scheduler {
     }
 
     pub(super) fn end_protection(&mut self, id: WriterId, now: Instant) {
-        let was_protected = self.protected.0.extract_if(.., |holder| holder.id == id).count() > 0;
-        if was_protected && self.sole.is_none() {
+        let Protected { holders, respites } = &mut self.protected;
+        let Some(holder) = holders.extract_if(.., |holder| holder.id == id).next() else { return };
+        respites.retain(|it| it.until > now);
+        respites.extend(holder.obstruction.respite(now).filter(|_| respites.len() < MOST_PROTECTED));
+        if self.sole.is_none() {
             self.exclusive_budget.stop_spending(now);
         }
     }
 
     /// The other protected writers that have yet to commit.
     fn rivals(&self, id: WriterId) -> impl Iterator<Item = &Holder> {
-        self.protected.0.iter().filter(move |holder| holder.id != id && !self.has_committed(holder.id))
+        self.protected.holders.iter().filter(move |holder| holder.id != id && !self.has_committed(holder.id))
     }
 
     /// Has a writer wait for a protected one, unless that would be a deadlock.

@@ -9,6 +9,8 @@ use super::frequency::Threshold;
 
 /// The database counts as contended for this long after two writers overlap, or two processes have committed.
 pub const OVERLAP_MEMORY: Duration = Duration::from_secs(10 * 60);
+/// Unless one process has since made so many commits in a row, and none beside another writer.
+pub const LONE_COMMITS: u32 = 128;
 /// For this long after a change of the schema among other writers, whoever may write passes the entry queue.
 pub const SCHEMA_MEMORY: Duration = Duration::from_secs(5);
 /// The database counts as contended for this long after it has got a new owner.
@@ -60,6 +62,22 @@ pub mod silence {
     pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
     /// How long it is remembered, beyond the time for one more attempt.
     pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
+}
+
+/// Silent writers behind whom a crowd waits. journal/relays-speed.md says where the values come from.
+pub mod stragglers {
+    use super::Duration;
+
+    /// So many holders of later ids must be waiting to commit.
+    pub const CROWD: usize = 8;
+    /// One is waited for this many times as long as writers are usually silent, and at least for the `--turn-lease`.
+    pub const USUAL_SILENCES: u32 = 3;
+    /// So many commits pay for passing one, which keeps the losses under 1.6%. No more than the second number are saved up.
+    pub const COMMITS_FOR_EACH: u32 = 64;
+    pub const MOST_SAVED: u32 = 16;
+    /// One in so many is given the time to send a heartbeat, whose first comes after 200 ms at the latest.
+    pub const ONE_IN: u32 = 4;
+    pub const UNTIL_HEARTBEAT: Duration = Duration::from_millis(250);
 }
 
 /// How many writers a database takes in at once. journal/thousand-machines.md says where the values come from.
@@ -119,14 +137,14 @@ pub mod ids {
     /// A new process can only guess how many children it will add, and all behind it lose if that is wrong.
     pub const PROVING_COMMITS: u64 = 6;
     pub const CROWD: usize = 3;
-    /// How many may hold a table's ids at first.
-    pub const FIRST_WINDOW: usize = 32;
+    /// How many may hold a table's ids at first. Were all of a site's workers let in, none would be left to fill a vacancy.
+    pub const FIRST_WINDOW: usize = 4;
+    /// However short its line, a window grows to this. A new table can afford to drop as many holders.
+    pub const USUAL_WINDOW: usize = 32;
     /// A window stops growing at this many times the length of its line.
     pub const WINDOW_HEADROOM: usize = 4;
     /// It shrinks if so many holders right behind a commit are waiting for a lock, or for another table's ids.
     pub const HELD_UP_HOLDERS: usize = 2;
-    /// It is halved, down to this, when a holder commits who has waited overlong and has a line behind it for a row.
-    pub const NARROWED_WINDOW: usize = 8;
     /// It is halved down to this when a holder commits who has had to take turns in another table. A longer line would gain
     /// nothing, and all of it could lose.
     pub const WINDOW_BEFORE_TURNS: usize = 2;

@@ -26,6 +26,8 @@ pub struct Writer {
     pub since: Instant,
     pub state: State,
     pub last_heartbeat: Instant,
+    /// Whether it has been a straggler, and is given the time to send a heartbeat.
+    pub may_be_alive: bool,
     pub presence: Presence,
     pub membership: Option<Membership>,
     /// What it wants of the entry queue, until it has passed that.
@@ -108,7 +110,7 @@ pub enum Place {
     Behind(WriterId, Wait),
     /// For somebody to take the rowid allocation before its own.
     ReleasedAllocation,
-    /// For no reason, in a test.
+    /// For a moment to pass.
     Tick,
 }
 
@@ -170,6 +172,7 @@ impl Writer {
             since: now,
             state: State::Running { heard: now },
             last_heartbeat: now,
+            may_be_alive: false,
             presence: Presence::Unknown,
             membership: None,
             entry: None,
@@ -209,6 +212,15 @@ impl Writer {
     /// How long it has run since it was counted in its class, apart from its waits.
     pub fn time_inside(&self, now: Instant) -> Duration {
         (now - self.since).saturating_sub(self.membership.map_or(Duration::ZERO, |it| it.outside))
+    }
+
+    /// For how long it has had an answer, and made no request.
+    pub fn silence(&self, now: Instant) -> Duration {
+        if let State::Running { heard } = self.state {
+            now.saturating_duration_since(heard)
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// How long it may be silent, if that is usually `lease`.

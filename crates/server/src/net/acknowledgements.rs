@@ -26,7 +26,9 @@ pub fn sample(outbox: &Arc<Outbox>) -> impl Future<Output = Sample> + use<> {
             return Some(Sample::Heard);
         }
         let client = outbox.upgrade()?.socket().peer_addr().ok()?;
-        (second.tcpi_unacked > 0).then_some(Sample::Unheard(client))
+        // What this machine's own firewall drops never counts as sent. Nor does what a client has no room for, which is no loss.
+        let is_held_back = second.tcpi_notsent_bytes > 0 && second.tcpi_snd_wnd > 0;
+        (second.tcpi_unacked > 0 || is_held_back).then_some(Sample::Unheard(client))
     };
     async { follow.await.unwrap_or(Sample::Unknown) }
 }

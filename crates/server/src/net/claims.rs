@@ -10,9 +10,9 @@ use std::time::Duration;
 use pagefold_protocol::frame::IDLE_BUFFER;
 
 use super::{ClientSession, Inbox};
-use crate::budget::Charge;
-use crate::tenant::Tenant;
-use crate::throttle::measure;
+use crate::access::budget::Charge;
+use crate::access::tenant::Tenant;
+use crate::access::throttle::measure;
 
 /// A turn that comes sooner than this is not worth decoding any request twice.
 const LONG_WAIT: Duration = Duration::from_millis(20);

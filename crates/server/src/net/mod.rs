@@ -30,17 +30,18 @@ pub use self::reactors::{ReactorThreads, Reactors};
 use self::trunks::Wire;
 pub use self::trunks::dial;
 use self::unauthenticated::{UnauthenticatedPeer, UnauthenticatedPeers};
-use crate::authorization::Security;
-use crate::budget::Charge;
-use crate::contact::CALLING;
-use crate::expiry;
-use crate::groups::WATCHING;
-use crate::identity::Run;
+use crate::access::authorization::Security;
+use crate::access::budget::Charge;
+use crate::access::overload::AdmissionQueue;
+use crate::access::tenant::{Slice, TIME_SLICE, Tenant, Tenants};
+use crate::access::throttle::measure;
+use crate::commit_store::groups::WATCHING;
 use crate::node::{ClientSession, Node};
-use crate::overload::AdmissionQueue;
-use crate::reply::Peer;
-use crate::tenant::{Slice, TIME_SLICE, Tenant, Tenants};
-use crate::throttle::measure;
+use crate::provenance::contact::CALLING;
+use crate::provenance::identity::Run;
+use crate::recovery::Contacts;
+use crate::request::expiry;
+use crate::request::reply::Peer;
 
 /// Every client of a failed server arrives at once.
 const BACKLOG: u32 = 4096;
@@ -171,8 +172,11 @@ async fn insist_on_tls(socket: &mut TcpStream, node: &Node) -> io::Result<()> {
         return Ok(());
     }
     look_for_watcher(first, node);
-    let answer =
-        if first == [CALLING] { node.take_call(socket, None).await? } else { frame::WANTS_TLS.into() };
+    let answer = if first == [CALLING] {
+        Contacts::of(node).take_call(socket, None).await?
+    } else {
+        frame::WANTS_TLS.into()
+    };
     socket.write_all(&answer).await?;
     // Closing with bytes unread would reset the connection, and the client might never see why.
     tokio::io::copy(&mut socket.take(UNAUTHENTICATED_BUFFER as u64), &mut tokio::io::sink()).await?;
@@ -234,7 +238,7 @@ impl Inbox<'_> {
         let (binding, mut start, mut calls) = (self.outbox.binding()?, 0, 0);
         while calls < 2 {
             let mut rest = &self.decoder.ungreeted()[start..];
-            match node.take_call(&mut rest, Some(binding)).await {
+            match Contacts::of(node).take_call(&mut rest, Some(binding)).await {
                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => self.fill().await?,
                 answer => {
                     self.outbox.send(&answer?);
@@ -257,7 +261,7 @@ impl Inbox<'_> {
                 self.socket.peek(&mut first).await?;
                 look_for_watcher(first, node);
                 if first == [CALLING] {
-                    self.outbox.send(&node.take_call(&mut self.socket, None).await?);
+                    self.outbox.send(&Contacts::of(node).take_call(&mut self.socket, None).await?);
                     // The caller closes the connection once it has the answer.
                     self.socket.read_u8().await?;
                     return Err(io::Error::other("a call has too many bytes"));

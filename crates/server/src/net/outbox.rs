@@ -11,8 +11,8 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 
-use crate::budget::{Budget, Charge};
-use crate::reply::Peer;
+use crate::access::budget::{Budget, Charge};
+use crate::request::reply::Peer;
 
 /// A client that leaves this much unread is disconnected.
 const MAX_OVERFLOW: usize = 2 * MAX_BODY;

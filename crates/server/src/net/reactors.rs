@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::overload::AdmissionQueue;
+use crate::access::overload::AdmissionQueue;
+use crate::access::tenant::MOST_REACTORS;
 use crate::owner::Mailbox;
-use crate::tenant::MOST_REACTORS;
 
 /// A server with few clients needs few threads.
 const CONNECTIONS_PER_REACTOR: usize = 4;

@@ -19,12 +19,12 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 use super::outbox::Outbox;
 use super::unauthenticated::UnauthenticatedPeer;
 use super::{UNAUTHENTICATED_STAY, UNREACHABLE_FOR, as_unauthenticated};
-use crate::authorization::Security;
-use crate::budget::Budget;
-use crate::groups::Groups;
+use crate::access::authorization::Security;
+use crate::access::budget::Budget;
+use crate::access::overload::AdmissionQueue;
+use crate::commit_store::groups::Groups;
 use crate::node::Node;
-use crate::overload::AdmissionQueue;
-use crate::reply::Peer;
+use crate::request::reply::Peer;
 use crate::trunk::OwnerEnd;
 use crate::trunk::proof::{self, Nonce, Opening, Proofs};
 
@@ -118,6 +118,7 @@ impl Wire {
         let Some(mut end) = OwnerEnd::attach(node, admission_queue, security, attach, wire) else {
             return Ok(());
         };
+        end.cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (trunk, mut seconds, mut silent_for) = (end.trunk().clone(), interval(Duration::from_secs(1)), 0);
         // Counting ticks spares the relay when it is this server that stalls.
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);

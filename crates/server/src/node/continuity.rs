@@ -11,7 +11,7 @@ use pagefold_protocol::transaction::Snapshot;
 use parking_lot::Mutex;
 
 use crate::owner::Owner;
-use crate::refusal;
+use crate::request::refusal;
 use crate::served::Served;
 
 /// A process names one commit, and one more for each inherited connection that is just starting to use it.

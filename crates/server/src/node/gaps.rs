@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use pagefold_format::Shape;
 use pagefold_protocol::transaction::Footprint;
 
-use crate::limits::Limits;
+use crate::access::limits::Limits;
 use crate::owner::Owner;
 
 /// A file may always have this many pages more than twice what it uses. They take about 16 KB.

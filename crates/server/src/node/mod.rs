@@ -2,6 +2,7 @@
 
 mod continuity;
 mod gaps;
+pub(crate) mod handler;
 mod recent_changes;
 mod session;
 #[cfg(test)]
@@ -16,40 +17,44 @@ use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Clock, Options};
 use pagefold_protocol::{ProtocolVersion, Refusal};
-use pagefold_store::PackStore;
+use pagefold_store::{PackStore, unhurried};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{Instrument, debug_span};
 
 use self::gaps::Gaps;
 pub use self::session::ClientSession;
-use crate::actions::Actions;
-use crate::catalog::Catalog;
-use crate::examiner::Examiner;
-use crate::groups::{Group, Groups};
-use crate::heartbeat::Heartbeat;
-use crate::identity::Run;
-use crate::keys::{Marker, Upgrade};
-use crate::marks::Marked;
-use crate::members::{HEARTBEAT, Members};
-use crate::names::Recent;
-use crate::newcomers::Newcomer;
+use crate::access::tenant::Tenants;
+use crate::admin::actions::Actions;
+use crate::admin::caches::Caches;
+use crate::admin::examiner::Examiner;
+use crate::admin::fullness::CellSpace;
+use crate::admin::retirement::keep_deleting_late_copies;
+use crate::clocks::trusted_clock::Clocks;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::{Marker, Upgrade};
+use crate::naming::catalog::Catalog;
+use crate::naming::names::Recent;
 use crate::owner::{Owner, TurnSettings};
-use crate::owner_table::OwnerTable;
+use crate::ownership::owner_table::OwnerTable;
+use crate::ownership::roster::{Part, Rosters};
 use crate::ownership::{
     Acquired, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests,
     keep_reading_arrivals, keep_reading_letters, keep_relays, keep_standbys,
 };
-use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
-use crate::region::Region;
+use crate::peers::heartbeat::Heartbeat;
+use crate::peers::members::{HEARTBEAT, Members};
+use crate::peers::upgrade::{OldestRunning, Upgrader};
+use crate::provenance::identity::Run;
+use crate::provenance::marks::Marked;
+use crate::provenance::newcomers::Newcomer;
+use crate::provenance::restarts::Restarts;
+use crate::provenance::seeding::Seeder;
+use crate::recovery::{
+    Backups, Borrowers, Calls, Contacts, Suspensions, Watermarks, fold_for, keep_listening,
+};
+use crate::region::{KeptTies, Region};
 use crate::relay::Relays;
-use crate::restarts::Restarts;
-use crate::retirement::keep_deleting_late_copies;
-use crate::roster::{Part, Rosters};
-use crate::seeding::Seeder;
-use crate::tenant::Tenants;
-use crate::trusted_clock::Clocks;
-use crate::upgrade::{OldestRunning, Upgrader};
 
 const BEATS_BETWEEN_GROUP_LISTS: u32 = 20;
 
@@ -288,40 +293,45 @@ impl Node {
             ("action_log", self.actions.keep_archiving().boxed()),
             ("tick", self.keep_ticking().boxed()),
             ("recent_changes", recent_changes::keep_bounding(owners).boxed()),
-            ("heartbeat", self.keep_reporting().boxed()),
+            ("heartbeat", unhurried(self.keep_reporting()).boxed()),
             ("news", self.heartbeat.keep_telling_news(|| self.standbys.follows()).boxed()),
             ("headroom", self.heartbeat.keep_measuring(relayed).boxed()),
-            (
-                "planner",
-                self.planner.keep_planning(archive.pack_store(), &self.handovers.relay_count).boxed(),
-            ),
+            ("planner", unhurried(self.planner.keep_planning(archive.pack_store())).boxed()),
             ("arrivals", keep_reading_arrivals(groups, owners).boxed()),
             ("orphans", self.keep_patrolling().boxed()),
             ("logs", self.keep_logs_moving().boxed()),
-            ("witness", self.seeder.keep_watching(self.members.home.number == 0).boxed()),
+            ("witness", unhurried(self.seeder.keep_watching(self.members.home.number == 0)).boxed()),
             (
                 "echoes",
-                crate::echoes::keep_complete(&self.groups, &self.catalog, self.members.home.number == 0)
-                    .boxed(),
+                crate::provenance::echoes::keep_complete(
+                    &self.groups,
+                    &self.catalog,
+                    self.members.home.number == 0,
+                )
+                .boxed(),
             ),
             ("appointments", keep_standbys(&self.handovers).boxed()),
+            ("announcements", unhurried(self.standbys.keep_looking()).boxed()),
             ("relays", keep_relays(&self.handovers, &self.rosters).boxed()),
-            ("letters", keep_reading_letters(&self).boxed()),
+            ("letters", unhurried(keep_reading_letters(&self)).boxed()),
             ("release_requests", keep_answering_release_requests(&self).boxed()),
-            ("watermarks", watermarks.keep_raising().boxed()),
+            ("watermarks", unhurried(watermarks.keep_raising()).boxed()),
             ("recoveries", keep_listening(groups, archive, owners).boxed()),
             ("region", self.region.keep_watching(&self.members.home).boxed()),
-            ("ties", self.keep_ties_stored().boxed()),
+            ("ties", KeptTies::of(&self).keep_ties_stored().boxed()),
             ("restarts", self.restarts.keep_watching(may_take_over_in).boxed()),
-            ("contact", self.keep_contact().boxed()),
-            ("suspensions", self.keep_to_suspensions().boxed()),
-            ("space", self.keep_sampling_space().boxed()),
+            ("contact", Contacts::of(&self).keep_contact().boxed()),
+            ("suspensions", unhurried(Suspensions::of(&self).keep_to_suspensions()).boxed()),
+            ("space", CellSpace::of(&self).keep_sampling_space().boxed()),
             ("late_copies", keep_deleting_late_copies(archive, self.members.home.number).boxed()),
-            ("caches", self.keep_cache_noted().boxed()),
+            ("caches", Caches::of(&self).keep_cache_noted().boxed()),
             ("newcomer", Newcomer::new(&self.groups, &self.heartbeat.cache).settle_in().boxed()),
             ("disk_cache", archive.keep_disk_tidy().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),
-            ("witnesses", crate::witnesses::keep_confirming(&self.address, &self.members, archive).boxed()),
+            (
+                "witnesses",
+                crate::clocks::witnesses::keep_confirming(&self.address, &self.members, archive).boxed(),
+            ),
         ];
         // A log at the debug level says which chore each line comes from.
         join_all(chores.map(|(name, chore)| chore.instrument(debug_span!("chore", name)))).await;
@@ -376,7 +386,7 @@ impl Node {
         fold_for(owners).await;
         pagefold_history::finish_puts(&self.archive).await;
         tokio::join!(
-            self.remove_contact(),
+            Contacts::of(self).remove_contact(),
             futures::future::OptionFuture::from(self.marked.get().map(|it| it.stamp()))
         );
     }

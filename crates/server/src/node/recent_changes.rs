@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::owner::Owner;
-use crate::owner_table::OwnerTable;
+use crate::ownership::owner_table::OwnerTable;
 
-/// As in a [`Budget`](crate::budget::Budget), a tenant may have no more of this than it leaves free.
+/// As in a [`Budget`](crate::access::budget::Budget), a tenant may have no more of this than it leaves free.
 pub const SERVER_BYTES: usize = 1 << 30;
 
 /// Does so every second, until it is cancelled.

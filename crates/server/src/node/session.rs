@@ -19,21 +19,21 @@ use tokio::time::Instant;
 
 use super::Node;
 use super::continuity::Compared;
-use crate::authorization::{Authorization, Requester, Security, allow};
-use crate::caller::{Caller, PeerId};
-use crate::chores::{Kind, LineId};
-use crate::counts::Counting::{self, Given, Uncounted};
-use crate::handler::Handler;
-use crate::overload::{AdmissionQueue, Arrival, DatabaseQuota};
-use crate::owner::Owner;
-use crate::owner_table::OwnerEntry;
+use crate::access::authorization::{Authorization, Requester, Security, allow};
+use crate::access::caller::{Caller, PeerId};
+use crate::access::chores::{Kind, LineId};
+use crate::access::overload::{AdmissionQueue, Arrival, DatabaseQuota};
+use crate::access::sight::Bound;
+use crate::access::throttle::{give_way, measure};
+use crate::naming::counts::Counting::{self, Given, Uncounted};
+use crate::node::handler::Handler;
+use crate::owner::{Owner, start_here};
+use crate::ownership::owner_table::OwnerEntry;
+use crate::ownership::roster::Told;
 use crate::relay::{self, RelayState};
-use crate::reply::{Peer, Reply};
+use crate::request::reply::{Peer, Reply};
 use crate::request::{CommitStep, Notice, Owed, Profile, Read, Sought, Step, Turn, WAITING_BYTES, Wait};
-use crate::roster::Told;
 use crate::served::Served;
-use crate::sight::Bound;
-use crate::throttle::{give_way, measure};
 
 /// The most requests that one process may have waiting.
 const MAX_UNANSWERED: usize = 4096;
@@ -64,6 +64,9 @@ pub struct ClientSession {
     id: PeerId,
     /// Known once it has introduced itself.
     pub process: Option<ProcessId>,
+    /// For a relay's client, the owner that its relay is attached to. Nobody else may answer it: the relay adds its own head to
+    /// an answer, and only this owner has pushed it all commits before that.
+    pub sole_owner: Option<Arc<OwnerEntry>>,
     pub authorization: Authorization,
     peer: Arc<dyn Peer>,
     admission_queue: Arc<AdmissionQueue>,
@@ -94,6 +97,7 @@ impl ClientSession {
         Self {
             id,
             process: None,
+            sole_owner: None,
             authorization,
             node,
             peer,
@@ -282,7 +286,10 @@ impl ClientSession {
 
     /// The attachment by which a database is relayed here, unless it is owned here.
     fn uplink(&mut self, database: DatabaseId) -> Option<Arc<relay::Uplink>> {
-        self.node.relays.uplink(database).filter(|_| self.owner_entry(database).is_none())
+        self.node
+            .relays
+            .uplink(database)
+            .filter(|_| self.sole_owner.is_none() && self.owner_entry(database).is_none())
     }
 
     /// Passes a comparison on to the owner. That is how a client starts to use a relay.
@@ -521,7 +528,7 @@ impl ClientSession {
             Ok(requester) => (self.node.clone(), requester),
             Err(denial) => return reply.refuse(denial),
         };
-        tokio::spawn(async move {
+        let chore = async move {
             let tenant = requester.tenant.clone();
             // Boxed, so that a task is small for as long as it waits.
             let work = async move { Box::pin(work(node, requester)).await };
@@ -529,7 +536,9 @@ impl ClientSession {
                 Some(chores) => chores.run(line, work).await,
                 None => work.await,
             });
-        });
+        };
+        // Every process asks where each of its databases is, and as a rule that is remembered.
+        if line.0 == Kind::Finding { start_here(chore) } else { drop(tokio::spawn(chore)) }
     }
 
     /// The one way to a database: it checks the token, and that there is room for the request. A `writer` may have a
@@ -636,6 +645,7 @@ impl ClientSession {
             self.node
                 .owners
                 .entry(database)
+                .filter(|owner_entry| self.sole_owner.as_ref().is_none_or(|it| Arc::ptr_eq(it, owner_entry)))
                 .inspect(|owner_entry| drop(owner_entries.insert(database, Arc::downgrade(owner_entry))))
         })
     }

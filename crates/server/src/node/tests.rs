@@ -22,13 +22,14 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use super::*;
-use crate::authorization::Security;
-use crate::counts::{Counting, Mandate};
-use crate::groups::{CommitStores, Host};
-use crate::log::Log;
-use crate::overload::AdmissionQueue;
+use crate::access::authorization::Security;
+use crate::access::overload::AdmissionQueue;
+use crate::commit_store::groups::{CommitStores, Host};
+use crate::commit_store::log::Log;
+use crate::naming::counts::{Counting, Mandate};
 use crate::ownership::{OwnershipRecord, OwnershipState, Standby};
-use crate::reply::Peer;
+use crate::recovery::Recoveries;
+use crate::request::reply::Peer;
 
 /// What servers share. Its clock is the runtime's.
 struct Stores {
@@ -503,7 +504,7 @@ async fn opens_that_wait_for_the_pack_store_keep_none_of_their_tenants_other_dat
     let cold: Vec<_> = (0..100).map(|number| format!("acme/{number}")).collect();
     for name in &cold {
         let database = other.create(name).await;
-        node.owner(database).unwrap().history().verify(Version(1)).await.unwrap();
+        node.owner(database).unwrap().history().verifier().verify(Version(1)).await.unwrap();
         node.owners.evict(database);
     }
     stores.packs.is_hung.store(true, Relaxed);
@@ -534,7 +535,9 @@ async fn a_holder_is_shown_the_way_while_its_tenants_other_clients_wait_in_line(
     let database = holder.create("acme/shop").await;
     for _ in 0..800 {
         let slow = std::future::pending::<Result<(), Refusal>>();
-        tokio::spawn(tenant.chores.clone().unwrap().run((crate::chores::Kind::Finding, Some(0)), slow));
+        tokio::spawn(
+            tenant.chores.clone().unwrap().run((crate::access::chores::Kind::Finding, Some(0)), slow),
+        );
     }
     sleep(Duration::from_millis(100)).await;
     other.send(Request::Cluster(Cluster::Route { database, suspects: Vec::new(), chosen: false }));
@@ -568,10 +571,10 @@ async fn a_transaction_that_is_open_while_its_database_is_folded_and_moved_loses
             client.commit(database, grow).await;
             client.commit(database, rewrite(2, 1, &[1, 2], 1, 7)).await;
             if folds_between {
-                owner.history().verify(Version(3)).await.unwrap();
+                owner.history().verifier().verify(Version(3)).await.unwrap();
             }
             client.commit(database, rewrite(3, 1, &[1, 3], 1, 7)).await;
-            owner.history().verify(Version(4)).await.unwrap();
+            owner.history().verifier().verify(Version(4)).await.unwrap();
             assert!(
                 first.handovers.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap()
             );
@@ -778,7 +781,7 @@ async fn a_request_for_the_lock_that_waits_for_the_layers_ends_with_its_transact
         grow.writes.extend((2..=6).map(|page| (PageNo(page), Delta::image(&[1; 4096]))));
         client.commit(database, grow).await;
         client.commit(database, rewrite(2, 1, &[1, 2], 1, 7)).await;
-        owner.history().verify(Version(3)).await.unwrap();
+        owner.history().verifier().verify(Version(3)).await.unwrap();
         assert!(first.handovers.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap());
         second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
         let lock = |position| {
@@ -814,7 +817,7 @@ async fn the_first_creation_after_a_cold_start_reads_no_checkpoint_of_a_database
     let node = start_on(&stores, "here").await;
     let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
     let shop = client.create("shop").await;
-    node.owner(shop).unwrap().history().checkpoint().await.unwrap();
+    node.owner(shop).unwrap().history().checkpoints().checkpoint().await.unwrap();
     assert!(node.seeder.forget());
     stores.packs.refuses_reads.store(true, Relaxed);
     let first = node.groups.first();
@@ -872,7 +875,7 @@ async fn no_name_is_created_beside_an_old_copy_of_the_catalog_until_the_pack_sto
         let copy = stores.commits.scan(all.clone(), usize::MAX).await.unwrap();
         sleep(Duration::from_secs(10)).await;
         let late = Client::connect(&node, Arc::default()).create("late").await;
-        node.owner(late).unwrap().history().checkpoint().await.unwrap();
+        node.owner(late).unwrap().history().checkpoints().checkpoint().await.unwrap();
 
         stores.packs.is_hung.store(true, Relaxed);
         for ops in [vec![Op::Delete(all)], copy.into_iter().map(|(key, value)| Op::Put(key, value)).collect()]
@@ -913,7 +916,7 @@ async fn a_catalog_that_is_swapped_for_a_fresh_copy_or_one_that_has_run_on_hides
             _ = timeout(Duration::from_secs(60), other.seeder.keep_watching(true)).await;
         }
         let late = client.create("late").await;
-        node.owner(late).unwrap().history().checkpoint().await.unwrap();
+        node.owner(late).unwrap().history().checkpoints().checkpoint().await.unwrap();
         copy(&elsewhere, &stores).await;
 
         let (first, name) = (node.groups.first(), "late".parse().unwrap());
@@ -939,7 +942,7 @@ async fn a_name_that_has_vanished_is_put_back_though_its_database_is_in_another_
             erase(0, "echo").await;
             _ = timeout(
                 Duration::from_secs(120),
-                crate::echoes::keep_complete(&node.groups, &node.catalog, true),
+                crate::provenance::echoes::keep_complete(&node.groups, &node.catalog, true),
             )
             .await;
         }
@@ -957,7 +960,7 @@ async fn a_repair_that_waits_for_the_pack_store_does_not_undo_a_drop() {
     let node = start_on(&stores, "here").await;
     let shop = Client::connect(&node, Arc::default()).joining(&node, "*").create("shop").await;
     let (owner, first) = (node.owner(shop).unwrap(), node.groups.first());
-    owner.history().checkpoint().await.unwrap();
+    owner.history().checkpoints().checkpoint().await.unwrap();
     stores.packs.is_hung.store(true, Relaxed);
     let drop = async {
         sleep(Duration::from_millis(100)).await;
@@ -968,7 +971,7 @@ async fn a_repair_that_waits_for_the_pack_store_does_not_undo_a_drop() {
         node.catalog.free_name_once(&record.listing, dropped.at).await.unwrap();
         stores.packs.is_hung.store(false, Relaxed);
     };
-    let (name, ()) = tokio::join!(node.publish(shop), drop);
+    let (name, ()) = tokio::join!(Recoveries::of(&node).publish(shop), drop);
     assert_eq!(node.catalog.listed(&name.unwrap()).await.unwrap(), None);
 }
 
@@ -1054,8 +1057,8 @@ async fn a_paused_recovery_does_not_undo_a_later_drop() {
     node.catalog.free_name_of(name, id).await.unwrap();
 
     commits.is_armed.store(true, Relaxed);
-    node.publish(id).await.unwrap_err();
-    node.publish(id).await.unwrap();
+    Recoveries::of(&node).publish(id).await.unwrap_err();
+    Recoveries::of(&node).publish(id).await.unwrap();
     node.route(id, Vec::new(), true, Access::Admin).await.unwrap();
     node.discard(&node.owner(id).unwrap()).await.unwrap();
     assert_eq!(node.look_up(name).await.unwrap(), None);

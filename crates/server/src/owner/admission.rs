@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagefold_history::{History, Pressure};
 use pagefold_protocol::{Crowding, Refusal};
 
-use crate::limits::Limits;
+use crate::access::limits::Limits;
 
 /// A fold takes about this long, once the pack store works.
 const LOG_MAY_HAVE_ROOM_IN: Duration = Duration::from_millis(250);

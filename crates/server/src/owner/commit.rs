@@ -12,10 +12,10 @@ use pagefold_store::{StoreError, Write};
 use super::Owner;
 use super::relayed::acknowledge_relayed;
 use super::serial::{HistoryMoved, Input, Receipt, Resolve, Saved, TakeBatch};
-use crate::log::Fate;
+use crate::commit_store::log::Fate;
 use crate::owner::mailbox::Mailbox;
 use crate::reader::snapshot_of;
-use crate::reply::Reply;
+use crate::request::reply::Reply;
 
 /// Consecutive commits of one database, in the log writer's hands. It settles batches in order.
 pub struct Batch {

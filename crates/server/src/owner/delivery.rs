@@ -18,11 +18,11 @@ use super::serial::questions::TakeIfFree;
 use super::serial::{Decided, Input};
 use super::turns::now;
 use super::waiter::{Cargo, Waiter, WaitingStatement};
-use crate::caller::Caller;
+use crate::access::caller::Caller;
+use crate::access::throttle::give_way;
 use crate::owner::mailbox::Mailbox;
 use crate::reader::GrantedTurn;
 use crate::served::{Asker, Decider, Decision};
-use crate::throttle::give_way;
 
 /// A request that needs more pages than this from packs, apart from the rest of a long row, loses. They will be in memory for its next attempt.
 pub const MOST_LOADS: u16 = 512;

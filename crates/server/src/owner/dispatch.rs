@@ -8,11 +8,11 @@ use super::Owner;
 use super::serial::{Holder, Input};
 use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
-use crate::caller::Caller;
-use crate::limits::Limits;
-use crate::reply::Reply;
+use crate::access::caller::Caller;
+use crate::access::limits::Limits;
+use crate::metrics::stages::Path;
+use crate::request::reply::Reply;
 use crate::request::{CommitStep, Notice, Step, Turn};
-use crate::stages::Path;
 
 impl Owner {
     /// Carries out a step, or starts to. It does not wait.
@@ -102,10 +102,10 @@ impl Owner {
             CommitStep::Changed(from, to) => {
                 self.later(reply, async move |owner| owner.changed(from, to).await)
             }
-            CommitStep::Stage { batch, bases, is_new } => {
+            CommitStep::Stage(batch, staging) => {
                 let charge = reply.charge.take().expect("a batch is always charged");
                 self.later(reply, async move |owner| {
-                    owner.stage(caller, limits, batch, bases, is_new, charge).await
+                    owner.stage(caller, limits, batch, staging, charge).await
                 })
             }
             CommitStep::Save { commit, conditions, expiry, writer_date } => {

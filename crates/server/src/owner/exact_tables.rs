@@ -1,14 +1,19 @@
 //! `ids loose --exact`: which tables keep exact ids, and following them through changes of the schema.
 //!
-//! The list is stored with each table's root. Writers are advised by those roots, which may be out of date. A commit with loose
-//! ids is judged only once the list has been held against its own schema. journal/ids-for-each-table.md has the reasons.
+//! The list is stored with each table's root, and a stamp of the schema that it is right for. Any owner finds that schema in the
+//! history, and follows the list from there, one commit at a time. If it can't, all ids are exact.
+//!
+//! Writers are advised by the stored roots, which may be out of date. A commit with loose ids is judged only once the list has
+//! been followed as far as its own schema. journal/ids-for-each-table.md has the reasons.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use pagefold_format::collation::Encoding;
+use pagefold_format::header::schema_cookie;
 use pagefold_format::{Page, PageNo, Version, schema, schema_table, tree};
+use pagefold_history::{Error, Versions};
 use pagefold_protocol::admin::ExactTables;
 use pagefold_protocol::rows::{MaxRowid, Rows};
 use pagefold_protocol::{Ids, Refusal};
@@ -22,7 +27,18 @@ const MOST_NAMED: usize = 256;
 
 /// The tables that keep exact ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct List(Vec<(String, Place)>);
+pub struct List {
+    tables: Vec<(String, Place)>,
+    /// The schema that it is right for. Without one, any table may be among these.
+    schema: Option<Stamp>,
+}
+
+/// Names a schema. A version would not do, since a fork inherits the list and then gives later numbers to other commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Stamp {
+    cookie: u32,
+    hash: u64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Place {
@@ -37,29 +53,53 @@ enum Place {
 
 /// The tables of one version, in the schema's order. Neither a rename nor a `VACUUM` moves one further back.
 #[derive(Clone, Default)]
-struct Tables(Vec<Table>);
+struct Tables {
+    all: Vec<Table>,
+    cookie: u32,
+}
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Serialize)]
 struct Table {
     name: String,
     root: PageNo,
     /// Its definition, less its name.
     columns: String,
+    #[serde(skip)]
+    schema_row: i64,
+}
+
+impl PartialEq for Table {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.name, self.root, &self.columns) == (&other.name, other.root, &other.columns)
+    }
+}
+
+impl Table {
+    /// Whether it is where `ALTER TABLE` would have left `old`.
+    fn has_place_of(&self, old: &Table) -> bool {
+        (self.root, self.schema_row) == (old.root, old.schema_row)
+    }
 }
 
 impl Tables {
     fn named(&self, name: &str) -> Option<&Table> {
-        self.0.iter().find(|it| it.name.eq_ignore_ascii_case(name))
+        self.all.iter().find(|it| it.name.eq_ignore_ascii_case(name))
     }
 
-    /// Those of a later schema that may be `old`, which is one of these, under any name.
+    fn stamp(&self) -> Stamp {
+        let bytes = serde_json::to_vec(&self.all).expect("names and numbers have a JSON form");
+        Stamp { cookie: self.cookie, hash: xxhash_rust::xxh3::xxh3_64(&bytes) }
+    }
+
+    /// Those of the next schema that may be `old`, which is one of these, under any name.
     fn successors<'a>(&self, old: &Table, now: &'a Tables) -> Vec<&'a Table> {
         let may_be = |table: &&Table| match self.named(&table.name) {
+            _ if table.has_place_of(old) => true,
             Some(own) if own == *table || own.columns == table.columns && own.columns != old.columns => false,
             _ => table.root == old.root || table.columns == old.columns,
         };
-        let ahead = self.0.iter().take_while(|it| *it != old).count();
-        now.0.iter().take(ahead + 1).filter(may_be).collect()
+        let ahead = self.all.iter().take_while(|it| *it != old).count();
+        now.all.iter().take(ahead + 1).filter(may_be).collect()
     }
 }
 
@@ -77,41 +117,46 @@ impl List {
         if !(1..=MOST_NAMED).contains(&names.len()) || names.iter().any(|it| !(1..=256).contains(&it.len())) {
             return Err(format!("--exact takes 1 to {MOST_NAMED} names of tables, each of 1 to 256 bytes"));
         }
-        let mut list = Self(Vec::new());
+        let mut list = Self::empty_for(tables);
         for name in names {
             match tables.named(name) {
                 Some(table) => list.put(&table.name, Place::Root(table.root)),
-                None if tables.0.is_empty() => list.put(name, Place::Absent),
+                None if tables.all.is_empty() => list.put(name, Place::Absent),
                 None => return Err(format!("there is no table {name}, so the ids stay as they were")),
             }
         }
         Ok(list)
     }
 
+    fn empty_for(tables: &Tables) -> Self {
+        Self { tables: Vec::new(), schema: Some(tables.stamp()) }
+    }
+
     fn put(&mut self, name: &str, place: Place) {
-        if !self.0.iter().any(|(own, _)| own.eq_ignore_ascii_case(name)) {
-            self.0.push((name.into(), place));
+        if !self.tables.iter().any(|(own, _)| own.eq_ignore_ascii_case(name)) {
+            self.tables.push((name.into(), place));
         }
     }
 
-    /// The list for a later schema. `before` is the one that it was right for, if that is known.
+    /// The list after one commit, which has changed the schema that it was right for.
     ///
-    /// A table that is made anew, or vacuumed, keeps its name. One that is renamed keeps its root, or at least its columns.
-    /// In doubt, all of them count.
-    fn follow(&self, before: Option<&Tables>, now: &Tables) -> Self {
-        let is_new = |table: &Table| before.is_none_or(|it| it.named(&table.name).is_none());
-        let mut list = Self(Vec::new());
-        for (name, place) in &self.0 {
-            let (namesake, old) = (now.named(name), before.and_then(|it| it.named(name)));
-            let renamed = match before.zip(old) {
-                Some((before, old)) => before.successors(old, now),
-                None => now.0.iter().filter(|it| *place == Place::Root(it.root)).collect(),
-            };
+    /// A table that is made anew, or vacuumed, keeps its name. One that is only renamed keeps its place and its columns.
+    /// In doubt, all that it may be count.
+    fn follow(&self, before: &Tables, now: &Tables) -> Self {
+        let has_changed = |table: &Table| !before.all.iter().any(|it| it == table && table.has_place_of(it));
+        let mut list = Self::empty_for(now);
+        // Another table that takes a missing one's name says nothing of where that has gone.
+        list.tables.extend(self.tables.iter().filter(|(_, place)| *place == Place::Missing).cloned());
+        for (name, place) in &self.tables {
+            let (namesake, old) = (now.named(name), before.named(name));
+            let renamed = old.map(|old| before.successors(old, now)).unwrap_or_default();
             for table in namesake.iter().chain(&renamed) {
                 list.put(&table.name, Place::Root(table.root));
             }
-            let is_found = old.is_some_and(|old| renamed.iter().any(|it| it.columns == old.columns));
-            let may_be_another = || now.0.iter().any(|it| is_new(it) && !renamed.contains(&it));
+            let is_found = old.is_some_and(|old| {
+                renamed.iter().any(|it| it.has_place_of(old) && it.columns == old.columns)
+            });
+            let may_be_another = || now.all.iter().any(|it| has_changed(it) && !renamed.contains(&it));
             match place {
                 _ if namesake.is_some() => {}
                 Place::Root(_) if !is_found && may_be_another() => list.put(name, Place::Missing),
@@ -120,16 +165,42 @@ impl List {
                 other => list.put(name, *other),
             }
         }
+        list.tables.sort_by_key(|(_, place)| *place != Place::Missing);
         list
     }
 
+    /// The list for `version`, by way of every schema since its own. `None` if that is not among the earlier ones.
+    async fn follow_to(&self, versions: &Versions, mut version: Version) -> Result<Option<Self>, Error> {
+        let Some(own) = self.schema else { return Ok(None) };
+        let (mut changes, mut _earliest) = (Vec::new(), versions.pin(version)?);
+        while let Some(first) = versions.read(PageNo::FIRST, version).await?
+            && schema_cookie(&first.page) > Some(own.cookie)
+        {
+            let Some(earlier) = first.written.0.checked_sub(1) else { return Ok(None) };
+            changes.push(version);
+            version = Version(earlier);
+            _earliest = versions.pin(version)?;
+        }
+        let (mut list, mut before) = (self.clone(), tables_at(versions, version).await?);
+        if before.stamp() != own {
+            return Ok(None);
+        }
+        for version in changes.into_iter().rev() {
+            let now = tables_at(versions, version).await?;
+            (list, before) = (list.follow(&before, &now), now);
+        }
+        Ok(Some(list))
+    }
+
     pub fn roots(&self) -> impl Iterator<Item = PageNo> {
-        self.0.iter().filter_map(|(_, place)| if let Place::Root(root) = place { Some(*root) } else { None })
+        self.tables
+            .iter()
+            .filter_map(|(_, place)| if let Place::Root(root) = place { Some(*root) } else { None })
     }
 
     /// Whether no table may have loose ids, since one of the list's can't be found.
     pub fn covers_all(&self) -> bool {
-        self.0.iter().any(|(_, place)| *place == Place::Missing)
+        self.schema.is_none() || self.tables.iter().any(|(_, place)| *place == Place::Missing)
     }
 
     pub fn covers(&self, table: PageNo) -> bool {
@@ -137,8 +208,8 @@ impl List {
     }
 
     fn report(&self) -> ExactTables {
-        let missing = self.0.iter().filter(|(_, place)| *place == Place::Missing);
-        let current = self.0.iter().filter(|(_, place)| *place != Place::Former);
+        let current = self.tables.iter().filter(|(_, place)| *place != Place::Former);
+        let missing = current.clone().filter(|(_, place)| self.schema.is_none() || *place == Place::Missing);
         ExactTables {
             names: current.map(|(name, _)| name.clone()).collect(),
             missing: missing.map(|(name, _)| name.clone()).collect(),
@@ -158,7 +229,6 @@ pub struct Following {
 struct Followed {
     version: Version,
     list: List,
-    tables: Arc<Tables>,
 }
 
 impl Owner {
@@ -186,10 +256,10 @@ impl Owner {
     pub async fn set_exact_tables(self: &Arc<Self>, names: &[String]) -> Result<(), Refusal> {
         let _alone = self.following.storing.lock().await;
         let version = self.history.head().version;
-        let tables = Arc::new(self.tables_at(version).await?);
+        let tables = tables_at(self.history.versions(), version).await.map_err(|it| self.failed(it))?;
         let list = List::of(names, &tables).map_err(Refusal::Invalid)?;
         self.store_setting(("ids", &list.to_stored())).await?;
-        self.following.last.store(Some(Followed { version, list, tables }.into()));
+        self.following.last.store(Some(Followed { version, list }.into()));
         Ok(())
     }
 
@@ -210,7 +280,7 @@ impl Owner {
     /// Keeps the advice to writers fresh. A follower has its list from its source.
     pub(super) fn tick_exact_tables(self: &Arc<Self>) {
         if !self.has_followed_schema(self.history.head().version)
-            && self.history.mirrored_through().is_none()
+            && self.history.mirroring().mirrored_through().is_none()
             && self.following.storing.try_lock().is_ok()
         {
             let owner = self.clone();
@@ -225,51 +295,52 @@ impl Owner {
         let Some(stored) = self.settings.exact_tables().filter(|_| !self.has_followed_schema(version)) else {
             return Ok(());
         };
-        let last = self.following.last.load_full().filter(|it| it.list == *stored);
-        let tables = Arc::new(self.tables_at(version).await?);
-        let list = stored.follow(last.as_ref().map(|it| &*it.tables), &tables);
+        let list = match stored.follow_to(self.history.versions(), version).await {
+            Ok(Some(list)) => list,
+            Ok(None) | Err(Error::OutOfRange(_)) => List { schema: None, ..List::clone(&stored) },
+            Err(error) => return Err(self.failed(error)),
+        };
         if list != *stored {
             self.store_setting(("ids", &list.to_stored())).await?;
             let ExactTables { missing, .. } = list.report();
             if !missing.is_empty() {
                 tracing::warn!(
                     database = %self.ownership.listing.name,
-                    "every table has exact ids, since {} has gone; run `pagefold set NAME ids loose --exact TABLES` again",
+                    "every table has exact ids, since it is not known what has become of {}; run `pagefold set NAME ids loose --exact TABLES` again",
                     missing.join(", ")
                 );
             }
         }
-        self.following.last.store(Some(Followed { version, list, tables }.into()));
+        self.following.last.store(Some(Followed { version, list }.into()));
         Ok(())
-    }
-
-    /// A schema that can't be read has none.
-    async fn tables_at(&self, version: Version) -> Result<Tables, Refusal> {
-        let versions = self.history.versions();
-        let _pin = versions.pin(version).map_err(|error| self.failed(error))?;
-        let (mut walk, mut pages) = (schema::Walk::default(), HashMap::<PageNo, Page>::new());
-        let mut wanted = walk.next_page();
-        while let Some(number) = wanted {
-            let Some(stored) = versions.read(number, version).await.map_err(|it| self.failed(it))? else {
-                break;
-            };
-            walk.visit(number, &stored.page);
-            pages.insert(number, stored.page);
-            wanted = walk.next_page();
-            if wanted.is_none() {
-                match tables_in(&pages) {
-                    Ok(tables) => return Ok(tables),
-                    // It is an overflow page.
-                    Err(tree::Error::Missing(page)) => wanted = Some(page),
-                    Err(_) => break,
-                }
-            }
-        }
-        Ok(Tables::default())
     }
 }
 
-fn tables_in(pages: &HashMap<PageNo, Page>) -> Result<Tables, tree::Error> {
+/// A schema that can't be read has none.
+async fn tables_at(versions: &Versions, version: Version) -> Result<Tables, Error> {
+    let _pin = versions.pin(version)?;
+    let (mut walk, mut pages) = (schema::Walk::default(), HashMap::<PageNo, Page>::new());
+    let (mut wanted, mut all) = (walk.next_page(), Vec::new());
+    while let Some(number) = wanted
+        && let Some(stored) = versions.read(number, version).await?
+    {
+        walk.visit(number, &stored.page);
+        pages.insert(number, stored.page);
+        wanted = walk.next_page();
+        if wanted.is_none() {
+            match tables_in(&pages) {
+                Ok(tables) => all = tables,
+                // It is an overflow page.
+                Err(tree::Error::Missing(page)) => wanted = Some(page),
+                Err(_) => {}
+            }
+        }
+    }
+    let cookie = pages.get(&PageNo::FIRST).and_then(|first| schema_cookie(first)).unwrap_or_default();
+    Ok(Tables { all, cookie })
+}
+
+fn tables_in(pages: &HashMap<PageNo, Page>) -> Result<Vec<Table>, tree::Error> {
     let read = |number| pages.get(&number).cloned().ok_or(tree::Error::Missing(number));
     let first = read(PageNo::FIRST)?;
     let header = pagefold_format::header::Header::parse(&first).ok_or(tree::Error::Malformed)?;
@@ -278,9 +349,9 @@ fn tables_in(pages: &HashMap<PageNo, Page>) -> Result<Tables, tree::Error> {
     let tables = rows.iter().filter(|row| text(row.kind()) == "table");
     let table = |row: &schema_table::SchemaRow| {
         let columns = text(row.sql()).split_once('(')?.1.to_owned();
-        Some(Table { name: text(row.name()), root: row.root()?, columns })
+        Some(Table { name: text(row.name()), root: row.root()?, columns, schema_row: row.rowid() })
     };
-    Ok(Tables(tables.filter_map(table).collect()))
+    Ok(tables.filter_map(table).collect())
 }
 
 #[cfg(test)]
@@ -293,53 +364,52 @@ mod tests {
             name: name.to_string(),
             root: PageNo(*root),
             columns: if *name == "items" { "price)" } else { "n)" }.into(),
+            schema_row: if *name == "items" { 0 } else { (*root).into() },
         };
-        Tables(all.iter().map(table).collect())
+        Tables { all: all.iter().map(table).collect(), cookie: 0 }
     }
 
-    /// The roots with exact ids after a change, by an owner that has seen the schema before it, and by one that has not.
-    fn exact_after(change: &[(&str, u32)]) -> [Vec<u32>; 2] {
+    /// The roots with exact ids after a change.
+    fn exact_after(change: &[(&str, u32)]) -> Vec<u32> {
         exact_between(&[("orders", 2), ("items", 3)], change)
     }
 
-    fn exact_between(before: &[(&str, u32)], now: &[(&str, u32)]) -> [Vec<u32>; 2] {
+    fn exact_between(before: &[(&str, u32)], now: &[(&str, u32)]) -> Vec<u32> {
         let (before, now) = (tables(before), tables(now));
         let list = List::of(&["Orders".into()], &before).unwrap();
-        [Some(&before), None].map(|before| {
-            let followed = List::from_stored(&list.follow(before, &now).to_stored()).unwrap();
-            assert_eq!(followed.follow(Some(&now), &now), followed);
-            now.0.iter().filter(|it| followed.covers(it.root)).map(|it| it.root.0).collect()
-        })
+        let followed = List::from_stored(&list.follow(&before, &now).to_stored()).unwrap();
+        assert_eq!(followed.follow(&now, &now), followed);
+        now.all.iter().filter(|it| followed.covers(it.root)).map(|it| it.root.0).collect()
     }
 
     #[test]
     fn a_table_keeps_exact_ids_when_it_is_renamed_made_anew_or_vacuumed() {
-        assert_eq!(exact_after(&[("sales", 2), ("items", 3)]), [vec![2], vec![2, 3]]);
-        assert_eq!(exact_after(&[("items", 3), ("orders", 4)]), [[4], [4]]);
-        assert_eq!(exact_after(&[("old", 2), ("items", 3), ("orders", 4)]), [[2, 4], [2, 4]]);
-        assert_eq!(exact_after(&[("items", 2), ("orders", 3)]), [vec![3], vec![2, 3]]);
+        assert_eq!(exact_after(&[("sales", 2), ("items", 3)]), [2]);
+        assert_eq!(exact_after(&[("items", 3), ("orders", 4)]), [4]);
+        assert_eq!(exact_after(&[("old", 2), ("items", 3), ("orders", 4)]), [2, 4]);
+        assert_eq!(exact_after(&[("items", 2), ("orders", 3)]), [3]);
     }
 
     #[test]
     fn a_rename_is_followed_onto_a_dropped_tables_name_and_through_a_vacuum() {
         let rotated = exact_between(&[("old", 3), ("orders", 2)], &[("old", 2), ("orders", 3)]);
-        assert_eq!(rotated, [[2, 3], [2, 3]]);
+        assert_eq!(rotated, [2, 3]);
         let vacuumed = exact_between(&[("orders", 3), ("items", 4)], &[("sales", 2), ("items", 3)]);
-        assert_eq!(vacuumed, [vec![2], vec![2, 3]]);
+        assert_eq!(vacuumed, [2, 3]);
     }
 
     #[test]
     fn a_name_that_has_been_renamed_away_is_still_listed() {
         let steps = [&[("orders", 2)][..], &[("old", 2)], &[("old", 2), ("orders", 3)]].map(tables);
-        let renamed = List::of(&["orders".into()], &steps[0]).unwrap().follow(Some(&steps[0]), &steps[1]);
+        let renamed = List::of(&["orders".into()], &steps[0]).unwrap().follow(&steps[0], &steps[1]);
         assert_eq!(renamed.report().names, ["old"]);
-        assert!(renamed.follow(Some(&steps[1]), &steps[2]).covers(PageNo(3)));
+        assert!(renamed.follow(&steps[1], &steps[2]).covers(PageNo(3)));
     }
 
     #[test]
     fn all_tables_have_exact_ids_if_one_that_has_gone_may_be_any_of_them() {
-        assert_eq!(exact_after(&[("items", 3), ("sales", 4)]), [[3, 4], [3, 4]]);
-        assert_eq!(exact_after(&[("items", 3)]), [vec![], vec![3]]);
+        assert_eq!(exact_after(&[("items", 3), ("sales", 4)]), [3, 4]);
+        assert!(exact_after(&[("items", 3)]).is_empty());
     }
 
     #[test]
@@ -347,6 +417,6 @@ mod tests {
         let (names, shop) = (["ordrs".into()], tables(&[("orders", 2), ("ordrs", 3)]));
         assert!(List::of(&names, &tables(&[("orders", 2)])).unwrap_err().contains("no table ordrs"));
         let early = List::of(&names, &Tables::default()).unwrap();
-        assert_eq!(Vec::from_iter(early.follow(None, &shop).roots()), [PageNo(3)]);
+        assert_eq!(Vec::from_iter(early.follow(&Tables::default(), &shop).roots()), [PageNo(3)]);
     }
 }

@@ -10,7 +10,7 @@ use pagefold_sequencer::RESERVATION_TIMEOUT;
 use super::Owner;
 use super::serial::holders::{COUNT_BITS, Holds, MarkForEnding, NoteIdle};
 use super::turns::now;
-use crate::caller::Caller;
+use crate::access::caller::Caller;
 
 /// The setting's value is in milliseconds, or is no number if it is off.
 const IDLE_LOCK: &str = "idle_lock";

@@ -52,14 +52,14 @@ use self::tenure::Tenure;
 pub use self::tenure::locate;
 use self::turns::now;
 use self::uploads::Uploads;
-use crate::caller::PeerId;
-use crate::expiry::FirstExpiry;
-use crate::log::Log;
+use crate::access::caller::PeerId;
+use crate::commit_store::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
 use crate::reader::Reader;
-use crate::reply::Reply;
+use crate::request::expiry::FirstExpiry;
+use crate::request::reply::Reply;
+use crate::request::sizes::Sizes;
 use crate::served::Served;
-use crate::sizes::Sizes;
 use crate::trunk::Trunks;
 
 /// How long an owner that is leaving waits for the writers under way.
@@ -328,7 +328,7 @@ impl Owner {
 }
 
 /// Runs a task on this thread until it first has to wait. Waking another costs more than reading a page does.
-fn start_here(task: impl Future<Output = ()> + Send + 'static) {
+pub fn start_here(task: impl Future<Output = ()> + Send + 'static) {
     let mut task = Box::pin(task);
     if task.as_mut().now_or_never().is_none() {
         tokio::spawn(task);

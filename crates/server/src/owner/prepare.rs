@@ -19,10 +19,10 @@ use super::serial::questions::Stale;
 use super::serial::{IsInGrace, in_grace};
 use super::turns::{InMemory, log_is_full};
 use super::waiter::{Cargo, Waiter};
-use crate::caller::Caller;
-use crate::limits::Limits;
+use crate::access::caller::Caller;
+use crate::access::limits::Limits;
 use crate::reader::behind;
-use crate::reply::Reply;
+use crate::request::reply::Reply;
 
 /// A commit with more stale pages than this isn't worth the reading. It will lose.
 const MOST_TO_RECONCILE: usize = 64;

@@ -12,7 +12,7 @@ use super::serial::{
     EarlierLock, Holder, Input, Naming, NoteGrant, Occasion, Reclaim, Reclaimed, RestorePredicateLock,
     RetireGeneration, UnstoredLapses, id_lock, in_grace,
 };
-use crate::caller::Caller;
+use crate::access::caller::Caller;
 
 /// Rather than list more lapses of its own, an owner stops. The next one's record covers them all with its epoch.
 const MOST_LAPSED: usize = 512;

@@ -8,7 +8,7 @@ use pagefold_protocol::transaction::{Answer, Changes};
 use super::Owner;
 use super::serial::{Input, Receipt};
 use super::turns::now;
-use crate::caller::Caller;
+use crate::access::caller::Caller;
 
 impl Owner {
     /// Succeeds only if each relay, once it has what is queued for it, has every commit that has been acknowledged. The

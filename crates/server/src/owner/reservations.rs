@@ -18,11 +18,11 @@ use super::serial::questions::{Confirm, IsHolder, SuspendReservations, Suspended
 use super::serial::{Holder, Input, TakeInvitation};
 use super::turns::now;
 use super::waiter::{Cargo, Waiter};
-use crate::caller::{Caller, PeerId};
-use crate::counters;
-use crate::limits::Limits;
+use crate::access::caller::{Caller, PeerId};
+use crate::access::limits::Limits;
+use crate::metrics::counters;
 use crate::reader::snapshot_of;
-use crate::reply::Reply;
+use crate::request::reply::Reply;
 
 const POLL: Duration = Duration::from_millis(2);
 

@@ -4,7 +4,7 @@ use pagefold_format::{PageSet, Version};
 use pagefold_history::Staged;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::conditions::Bases;
-use pagefold_protocol::protection::{MOST_DISCARDABLE, PagesWanted};
+use pagefold_protocol::protection::{MOST_DISCARDABLE, MOST_FREED_BYTES, PagesWanted};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES,
 };
@@ -15,10 +15,11 @@ use super::serial::Input;
 use super::serial::questions::NumberPages;
 use super::turns::now;
 use super::uploads::{Progress, Upload};
-use crate::budget::Charge;
-use crate::caller::Caller;
-use crate::limits::{Limits, too_large};
+use crate::access::budget::Charge;
+use crate::access::caller::Caller;
+use crate::access::limits::{Limits, too_large};
 use crate::reader::behind;
+use crate::request::Staging;
 
 /// How many large commits one database takes in at a time.
 const MAX_UPLOADS: usize = 8;
@@ -71,11 +72,15 @@ impl Owner {
         caller: Caller,
         limits: Limits,
         batch: Batch,
-        bases: Bases,
-        is_new: bool,
+        staging: Staging,
         charge: Charge,
     ) -> Result<Answer, Refusal> {
         let Batch { attempt, number, snapshot, page_size, mut pages } = batch;
+        let (bases, frees, is_new) = match staging {
+            Staging::Replacing(bases) => (bases, None, false),
+            Staging::Adding => (Bases::default(), None, true),
+            Staging::Freeing(frees) => (Bases::default(), Some(frees), false),
+        };
         if snapshot > self.history.head().version {
             return Err(behind());
         }
@@ -97,7 +102,12 @@ impl Owner {
         let progress =
             Progress { attempt, batches: number, snapshot: (!is_new).then_some(snapshot), page_size };
         let is_holder = self.status().has_reservation(caller);
-        let mut upload = match self.take_upload(caller, &progress) {
+        let mut earlier = self.uploads.take(caller);
+        if let Some(upload) = earlier.as_mut().filter(|it| frees.is_some() && it.progress.snapshot.is_some())
+        {
+            upload.progress.snapshot = Some(snapshot);
+        }
+        let mut upload = match earlier.filter(|upload| upload.progress == progress) {
             Some(upload) => upload,
             None if number > 0 => return Ok(Answer::NotSaved(self.history.epoch())),
             None if self.uploads.count() >= MAX_UPLOADS && !is_holder => {
@@ -110,12 +120,13 @@ impl Owner {
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
                 let staging =
                     if is_new { staging.of_new_pages(MOST_DISCARDABLE) } else { staging.with_deltas() };
-                let holding = charge.budget().uploads(false).holding_in(self.history.cell());
+                let holding = charge.budget().uploads(false).holding_in(self.history.whereabouts().cell());
                 Upload { staging, progress, bytes: 0, charges: Vec::new(), holding, place }
             }
         };
         let is_growing = upload.holding.bytes < MOST_BUFFERED;
-        let kept_free = if self.history.is_in_only_cell() { 0 } else { upload.holding.of_others() };
+        let kept_free =
+            if self.history.whereabouts().is_in_only_cell() { 0 } else { upload.holding.of_others() };
         // One that has all that it will ever keep must find room for each further batch, however long it goes on.
         let Some(charge) = (if is_growing { charge.for_long(kept_free, is_holder) } else { Some(charge) })
         else {
@@ -135,6 +146,10 @@ impl Owner {
         self.check_bases(&bases, snapshot).await?;
         self.zero_batch(&mut pages, &mut upload.staging);
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
+        if let Some(frees) = frees {
+            let freeing = upload.staging.free_only(frees, snapshot, MOST_FREED_BYTES);
+            freeing.await.map_err(|error| self.failed(error))?;
+        }
         upload.progress.batches += 1;
         if is_growing {
             upload.holding.add(charge.bytes());
@@ -170,7 +185,7 @@ impl Owner {
         let Commit { id, footprint, batches, .. } = commit;
         let (snapshot, page_size) = (discarded.is_none().then_some(footprint.snapshot), footprint.page_size);
         let progress = Progress { attempt: *id, batches: *batches, snapshot, page_size };
-        let Some(mut upload) = self.take_upload(caller, &progress) else {
+        let Some(mut upload) = self.uploads.take(caller).filter(|upload| upload.progress == progress) else {
             return Ok(None);
         };
         discarded
@@ -225,9 +240,5 @@ impl Owner {
 
     fn check_serving(&self) -> Result<(), Refusal> {
         if self.status().is_serving() { Ok(()) } else { Err(Refusal::NotOwner) }
-    }
-
-    fn take_upload(&self, caller: Caller, progress: &Progress) -> Option<Upload> {
-        self.uploads.take(caller).filter(|upload| upload.progress == *progress)
     }
 }

@@ -8,10 +8,10 @@ use pagefold_history::{Commit, History};
 use pagefold_protocol::{At, Refusal};
 
 use super::Owner;
-use crate::expiry::FirstExpiry;
 use crate::ownership::Lease;
 use crate::reader::Authority;
-use crate::refusal;
+use crate::request::expiry::FirstExpiry;
+use crate::request::refusal;
 
 pub struct Tenure {
     pub owner: Weak<Owner>,
@@ -37,7 +37,7 @@ impl Authority for Tenure {
     }
 
     fn check_present(&self) -> Result<(), Refusal> {
-        self.history.unless_superseded().map_err(refusal::of)
+        self.history.checkpoints().unless_superseded().map_err(refusal::of)
     }
 
     fn note_deposed(&self) {
@@ -54,9 +54,9 @@ pub async fn locate(history: &History, at: At) -> Result<Commit, Refusal> {
     let head = history.head();
     match at {
         At::Latest => Ok(head),
-        At::Time(time) => history.version_at(time).await.map_err(refusal::of),
+        At::Time(time) => history.times().version_at(time).await.map_err(refusal::of),
         At::Version(version) => {
-            let oldest = history.oldest().await.map_err(refusal::of)?.version;
+            let oldest = history.times().oldest().await.map_err(refusal::of)?.version;
             if !(oldest..=head.version).contains(&version) {
                 let why = if version < oldest { "has expired" } else { "is in the future" };
                 let range = format!("versions {oldest} to {} can be opened", head.version);

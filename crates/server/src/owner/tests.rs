@@ -11,12 +11,12 @@ use pagefold_protocol::{Answer, At, Handle, ProtocolVersion, Response};
 use super::serial::{Question, Visit};
 use super::waiter::Waiter;
 use super::*;
-use crate::caller::Caller;
-use crate::limits::Limits;
+use crate::access::caller::Caller;
+use crate::access::limits::Limits;
+use crate::access::throttle::Throttle;
 use crate::node::tests::start_with_database;
-use crate::reply::Peer;
 use crate::request::Step;
-use crate::throttle::Throttle;
+use crate::request::reply::Peer;
 
 /// Does something while the lock of the serial part is held.
 struct UnderTheLock<F>(F);
@@ -74,7 +74,7 @@ async fn a_writer_begins_at_the_version_that_a_reader_has_already_been_given() {
     let (node, database) = start_with_database().await;
     let (owner, version) = (node.owner(database).unwrap(), Version(2));
     // The log writer has come this far with a batch.
-    let commit = Commit { version, time: owner.history.stamp(version), ..owner.history.head() };
+    let commit = Commit { version, time: owner.history.times().stamp(version), ..owner.history.head() };
     let record = Record { commit, changes: Vec::new(), staged: None, author: Default::default() };
     owner.history.append(record, Vec::new());
 

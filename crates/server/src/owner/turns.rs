@@ -15,11 +15,11 @@ use super::serial::questions::Tick;
 use super::serial::{Decided, Input, Occasion, Question, Wakes};
 use super::waiter::{Cargo, Waiter, WaitingStatement};
 use super::{Owner, sequencer_thread, start_here};
-use crate::caller::Caller;
+use crate::access::caller::Caller;
+use crate::access::throttle::{Throttle, give_way};
+use crate::metrics::stages::Stage;
 use crate::reader::behind;
-use crate::reply::Reply;
-use crate::stages::Stage;
-use crate::throttle::{Throttle, give_way};
+use crate::request::reply::Reply;
 
 /// How often leases on turns are looked at, while anyone is waiting.
 const TICK: Duration = Duration::from_millis(10);

@@ -9,9 +9,9 @@ use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 
 use super::turns::now;
-use crate::budget::Charge;
-use crate::caller::Caller;
-use crate::uploads::{Holding, Place};
+use crate::access::budget::Charge;
+use crate::access::caller::Caller;
+use crate::access::uploads::{Holding, Place};
 
 /// The batches that one caller has sent so far.
 pub struct Upload {

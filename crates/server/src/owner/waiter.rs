@@ -6,12 +6,12 @@ use pagefold_protocol::rows::{Acquire, Needs, ValidationMode};
 use pagefold_protocol::transaction::{LockHints, Lookup, WriterHints};
 
 use super::activity::Form;
-use crate::budget::Charge;
-use crate::caller::Caller;
-use crate::limits::Limits;
-use crate::overload::WorkPermit;
+use crate::access::budget::Charge;
+use crate::access::caller::Caller;
+use crate::access::limits::Limits;
+use crate::access::overload::WorkPermit;
 use crate::owner::mailbox::Mailbox;
-use crate::reply::Reply;
+use crate::request::reply::Reply;
 
 /// A request that is with the sequencer.
 pub struct Waiter {

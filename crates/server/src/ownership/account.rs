@@ -6,10 +6,10 @@ use pagefold_protocol::Name;
 use pagefold_protocol::admin::NodeStatus;
 use pagefold_protocol::placement::{DatabasePlacement, PostState, RelayReport, ServerPlacement};
 
-use crate::members::{Member, STALE};
 use crate::node::Node;
+use crate::ownership::roster::{Part, Post};
+use crate::peers::members::{Member, STALE};
 use crate::placement::Strain;
-use crate::roster::{Part, Post};
 
 /// `status` mentions the last database to come for this long.
 const NEWS_FOR: Duration = Duration::from_secs(3600);

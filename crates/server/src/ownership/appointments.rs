@@ -11,11 +11,11 @@ use tokio::time::{Instant, sleep};
 
 use super::Handovers;
 use super::inbox::{self, Subject};
-use super::planner::Successor;
+use super::planner::{Successor, is_left_to_leader};
 use super::standby::{Duty, Standby};
-use crate::heartbeat::MOST_REPORTED;
-use crate::members::{LONGEST_BEAT, STALE};
-use crate::owner_table::OwnerEntry;
+use crate::ownership::owner_table::OwnerEntry;
+use crate::peers::heartbeat::MOST_REPORTED;
+use crate::peers::members::{LONGEST_BEAT, STALE};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// How many of a server's databases, the busiest, are followed closely.
@@ -83,6 +83,13 @@ async fn review(handovers: &Handovers, entry: &OwnerEntry, duty: Option<Duty>) -
         let is_excused = made.elapsed() < STALE && report.is_some() || !planner.members.is_in_touch();
         let relays = entry.tracker.lock().relays.clone();
         let is_in_place = relays.is_empty() || relays.iter().any(|it| it.address == server.address);
+        if relays.len() > 1
+            && pool.iter().any(|it| it.address == server.address && is_left_to_leader(it))
+            && let Some(other) = handovers.choose_standby(entry, None).await
+            && pool.iter().any(|it| it.address == other.address && !is_left_to_leader(it))
+        {
+            return handovers.appoint(entry, &other, duty).await;
+        }
         if (is_following || is_excused) && is_in_place {
             return if *given == duty { Ok(()) } else { handovers.invite(entry, server, duty).await };
         }

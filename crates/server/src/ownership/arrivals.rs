@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::OwnershipState;
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
-use crate::owner_table::{OwnerEntry, OwnerTable};
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
+use crate::ownership::owner_table::{OwnerEntry, OwnerTable};
 use crate::placement::{Reason, ServerKey};
 
 const READ_EVERY: Duration = Duration::from_millis(500);

@@ -16,6 +16,9 @@ const ENOUGH_UNHEARD: usize = 3;
 /// So may any number behind one link. The clients that do hear get this long to show it.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(1);
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// A server that has had to release a database looks idle. It is offered no work for the first of these, and until it is heard
+/// again, but not beyond the second.
+const SHUNNED_FOR: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(600)];
 
 /// What has become of the answers that were sampled. That is one at a time, but once one is lost it is one on every
 /// connection, so that those who don't hear can't crowd out one who does.
@@ -24,6 +27,8 @@ pub struct Audibility {
     is_sampling: AtomicBool,
     has_doubt: AtomicBool,
     doubt: Mutex<Option<Doubt>>,
+    /// When it last released a database that a client could not reach, and whether it has been heard since.
+    released: Mutex<Option<(Instant, bool)>>,
 }
 
 /// The answers that have been lost since any was heard.
@@ -63,7 +68,10 @@ impl Audibility {
         let mut doubt = self.doubt.lock();
         doubt.take_if(|it| it.count(now) == 0);
         match sample {
-            Sample::Heard => *doubt = None,
+            Sample::Heard => {
+                *doubt = None;
+                self.released.lock().iter_mut().for_each(|(_, is_heard)| *is_heard = true);
+            }
             Sample::Unheard(client) => {
                 let Doubt { unheard, .. } = doubt.get_or_insert(Doubt { since: now, unheard: Vec::new() });
                 unheard.retain(|(other, _)| *other != client);
@@ -76,6 +84,15 @@ impl Audibility {
         if turn.is_routine {
             self.is_sampling.store(false, Relaxed);
         }
+    }
+
+    pub fn note_release(&self, now: Instant) {
+        *self.released.lock() = Some((now, false));
+    }
+
+    /// Whether the server should report that it has no room.
+    pub fn is_shunned(&self, now: Instant) -> bool {
+        self.released.lock().is_some_and(|(at, is_heard)| now - at < SHUNNED_FOR[usize::from(!is_heard)])
     }
 
     /// Whether requests should no longer count as a sign that clients are being served.
@@ -109,6 +126,17 @@ mod tests {
         assert!(!is_mute(&[1, 2, 3], REMEMBERED_FOR));
         assert!(!is_mute(&[1, 2, 1, 2], BENEFIT_OF_DOUBT));
         assert!(!is_mute(&[1, 2, 0, 3], BENEFIT_OF_DOUBT));
+    }
+
+    #[test]
+    fn a_server_that_has_released_a_database_is_shunned_for_a_while_and_until_it_is_heard() {
+        let (audibility, now) = (Audibility::default(), Instant::now());
+        let shunned = || [0, 60, 600].map(|it| audibility.is_shunned(now + Duration::from_secs(it)));
+        assert_eq!(shunned(), [false; 3]);
+        audibility.note_release(now);
+        assert_eq!(shunned(), [true, true, false]);
+        sample(&audibility, &[0], now);
+        assert_eq!(shunned(), [true, false, false]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use pagefold_protocol::admin::Listing;
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
 
-use crate::counters::FAILED_TAKEOVERS;
+use crate::metrics::counters::FAILED_TAKEOVERS;
 
 const LOG_EVERY: Duration = Duration::from_secs(10);
 const MOST_REMEMBERED: usize = 4096;

@@ -15,9 +15,9 @@ use super::failures::Failures;
 use super::planner::Successor;
 use super::standby::{Beats, Duty, Standby};
 use super::{OwnershipRecord, OwnershipState, Placed, Planner, RelayCount};
-use crate::heartbeat::Heartbeat;
 use crate::owner::{Owner, Suspension};
-use crate::owner_table::{OwnerEntry, OwnerTable};
+use crate::ownership::owner_table::{OwnerEntry, OwnerTable};
+use crate::peers::heartbeat::Heartbeat;
 use crate::placement::{Reason, ServerKey, Task};
 use crate::single_flight::SingleFlight;
 
@@ -50,6 +50,8 @@ pub struct Handovers {
     pub(super) failures: Failures,
     /// The takeovers and releases under way. A database has one at a time, and it says whether it is now this server's.
     pub(super) takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
+    /// The requests to other servers to release a database. All of its clients complain at once.
+    pub(super) release_requests: SingleFlight<(DatabaseId, u64), Result<bool, Refusal>>,
 }
 
 /// Marks a database as moving, until it is dropped.
@@ -77,8 +79,8 @@ impl Drop for Moving<'_> {
 
 impl Handovers {
     pub fn new(planner: Arc<Planner>, owners: Arc<OwnerTable>, heartbeat: Arc<Heartbeat>) -> Self {
-        let (relay_count, failures, takeovers) = Default::default();
-        Self { planner, owners, heartbeat, relay_count, failures, takeovers }
+        let (relay_count, failures, takeovers, release_requests) = Default::default();
+        Self { planner, owners, heartbeat, relay_count, failures, takeovers, release_requests }
     }
 
     /// Carries out `pagefold move`.

@@ -13,10 +13,10 @@ use tokio::time::sleep;
 use super::planner::Successor;
 use super::relays::relay_while_named;
 use super::standby::Duty;
-use crate::groups::Group;
-use crate::keys::Key;
-use crate::members::position;
+use crate::commit_store::groups::Group;
+use crate::commit_store::keys::Key;
 use crate::node::Node;
+use crate::peers::members::position;
 use crate::placement::Task;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);

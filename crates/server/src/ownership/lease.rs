@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, maybe_done, poll_immediate};
 use pagefold_protocol::Refusal;
-use pagefold_store::LeasePrefix;
+use pagefold_store::{LeasePrefix, unhurried_if};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -32,7 +32,7 @@ use super::durations::{Delays, LeaseDurations, Renewal};
 use super::lag::Lag;
 use super::piggyback;
 use super::silence::Silence;
-use crate::keys::{Key, Records, Swap};
+use crate::commit_store::keys::{Key, Records, Swap};
 use crate::single_flight::SingleFlight;
 
 /// A holder that has failed to renew for this long is reported as unwell. Its clients are sent to look for another
@@ -574,10 +574,15 @@ impl Leases {
         let key = key(&self.records, id);
         let work = async {
             let Some(mut watch) = key.get().await?.map(Watch::of) else { return Ok(()) };
+            let mut asked = Instant::now();
             loop {
                 let (began, term) = (Instant::now(), watch.seen.durations.term());
-                sleep_until(watch.next_look(began + term / READS_IN_A_TERM)).await;
-                let Some(now) = key.get().await? else { return Ok(()) };
+                // From the start of the last read, so that its wait costs nothing. None waits once a renewal is overdue.
+                sleep_until(watch.next_look(asked + term / READS_IN_A_TERM)).await;
+                asked = Instant::now();
+                let Some(now) = unhurried_if(watch.silent_for < term / 3, key.get()).await? else {
+                    return Ok(());
+                };
                 watch.note(now, began.elapsed());
                 if watch.has_run_out(true)
                     && now.is_used()

@@ -26,10 +26,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::lease::Verdict;
 use super::orphan_scan::give_way_to_successor;
 use super::{OwnershipRecord, OwnershipState};
-use crate::groups::Group;
-use crate::members::{self, Member};
+use crate::commit_store::groups::Group;
 use crate::node::Node;
-use crate::refusal;
+use crate::peers::members::{self, Member};
+use crate::request::refusal;
 
 const EVERY: Duration = Duration::from_secs(10);
 /// An owner folds within 45 s. An entry that may be older than this is overdue, which it then is by 60 s at most.
@@ -200,7 +200,8 @@ impl Node {
     /// Renews the leases of idle databases that can't be folded just now, since others are about to look at those.
     fn show_life_if_behind(&self) {
         let owners = self.owners.serving();
-        let behind = owners.iter().filter(|it| it.history().recovery_lag() > OVERDUE_AFTER - 2 * EVERY);
+        let behind =
+            owners.iter().filter(|it| it.history().checkpoints().recovery_lag() > OVERDUE_AFTER - 2 * EVERY);
         behind.for_each(|owner| owner.lease().note_watcher());
     }
 

@@ -15,9 +15,9 @@ use pagefold_protocol::Refusal;
 
 use super::standby::BEAT_EVERY;
 use super::{OwnershipRecord, OwnershipState, Placed};
-use crate::groups::Group;
+use crate::commit_store::groups::Group;
 use crate::node::Node;
-use crate::refusal;
+use crate::request::refusal;
 
 const EVERY: Duration = Duration::from_secs(10);
 const OWNERSHIP_RECORDS: usize = 32;

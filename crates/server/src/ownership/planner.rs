@@ -12,17 +12,17 @@ use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
 use pagefold_store::PackStore;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::RelayCount;
 use super::inbox::{self, Subject};
-use crate::groups::{Group, Groups};
-use crate::manage::pack_store_trouble;
-use crate::members::{HEARTBEAT, LONGEST_BEAT, Members, QUICK_BEAT};
+use crate::admin::manage::pack_store_trouble;
+use crate::commit_store::groups::{Group, Groups};
+use crate::peers::members::{HEARTBEAT, LONGEST_BEAT, Members, QUICK_BEAT};
 use crate::placement::{Demand, Plan, Server, ServerKey, Step, Task, choice, host};
 
 const PLAN_EVERY: Duration = Duration::from_secs(1);
+/// Too few for both a busy database and etcd's leader.
+const FEW_CORES: f32 = 2.0;
 /// How many other pools a planner looks at in one round, for each of its two reasons to.
 const OTHER_POOLS: usize = 3;
 /// A cell that is down holds up another's round for no longer than this.
@@ -44,6 +44,11 @@ impl Successor {
     }
 }
 
+/// Whether etcd's leader needs so much of a server's machine that a busy database would be slow to catch up there.
+pub fn is_left_to_leader(server: &Server) -> bool {
+    !server.report.leads.is_empty() && server.cores() <= FEW_CORES
+}
+
 /// This server, and what it can find out about the others.
 pub struct Planner {
     pub address: String,
@@ -53,11 +58,10 @@ pub struct Planner {
 
 impl Planner {
     /// Plans for this server's pool whenever that falls to it, until it is cancelled.
-    pub async fn keep_planning(&self, packs: &dyn PackStore, relay_count: &Mutex<RelayCount>) {
+    pub async fn keep_planning(&self, packs: &dyn PackStore) {
         let (mut plan, began) = (Plan::default(), Instant::now());
         loop {
             sleep(PLAN_EVERY).await;
-            plan.spares_leaders = *relay_count.lock() == RelayCount::ByLoad;
             if self.is_in_charge()
                 && let Err(refusal) = self.plan_once(&mut plan, began.elapsed(), packs).await
             {
@@ -147,12 +151,12 @@ impl Planner {
         Some(Successor { address: standby.address.clone(), home: self.groups.numbered(standby.key.home)? })
     }
 
-    /// The servers of some pools, from samples of up to this age.
+    /// The servers of some pools, from samples of up to this age. Any that had missed a report by then is left out.
     pub async fn servers_of(&self, homes: impl IntoIterator<Item = u16>, age: Duration) -> Vec<Server> {
         let homes = BTreeSet::from_iter(homes).into_iter().filter_map(|number| self.groups.numbered(number));
         let read = async |home: Arc<Group>| {
             _ = timeout(TO_READ_OTHER_POOL, self.members.servers(&home, age)).await;
-            self.members.known_servers(&home)
+            self.members.servers_heard_within(&home, LONGEST_BEAT + age)
         };
         join_all(homes.map(read)).await.concat()
     }
@@ -167,6 +171,9 @@ impl Planner {
         let mut servers =
             self.servers_of(Vec::from_iter(relays.iter().map(|it| it.home.number)), HEARTBEAT).await;
         servers.retain(|server| relays.iter().any(|it| it.address == server.address));
+        if !servers.iter().all(is_left_to_leader) {
+            servers.retain(|it| !is_left_to_leader(it));
+        }
         let standby = choice::standby_for(demand, owner, &servers)?;
         relays.into_iter().find(|it| it.address == standby.address)
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Lease, OwnershipRecord};
-use crate::authorization::allow;
+use crate::access::authorization::allow;
 
 /// The pause before the next try is this many times as long as the last one took, within bounds.
 const PAUSE_FACTOR: u32 = 20;

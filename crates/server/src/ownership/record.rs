@@ -20,17 +20,17 @@ use tokio::time::{Instant, timeout};
 use super::lease::Verdict;
 use super::standby::Standby;
 use super::{Arrival, LeaseId, release_requests};
-use crate::authorization::{Requester, allow};
-use crate::chores::AwaitingTakeover;
-use crate::demand::Tracker;
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
-use crate::newcomers::Newcomer;
+use crate::access::authorization::{Requester, allow};
+use crate::access::chores::AwaitingTakeover;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::recovery::end_of_watermarks;
-use crate::refusal;
-use crate::request::Profile;
+use crate::ownership::demand::Tracker;
+use crate::provenance::newcomers::Newcomer;
+use crate::recovery::{Suspensions, end_of_watermarks};
+use crate::region::KeptTies;
+use crate::request::{Profile, refusal};
 
 /// How often to look at an ownership record again after losing a race for it.
 const RACES: usize = 3;
@@ -203,7 +203,11 @@ impl Node {
                                     self.archive.trusted_clock().date(),
                                 )
                                 .await?
-                                && release_requests::ask(&group, &ownership).await? =>
+                                && self
+                                    .handovers
+                                    .release_requests
+                                    .share((database, *nonce), release_requests::ask(&group, &ownership))
+                                    .await? =>
                         {
                             continue;
                         }
@@ -376,7 +380,7 @@ impl Node {
             }
             let (current, (), marked, region) = futures::try_join!(
                 key.get(),
-                self.heed_suspensions(group, &owner),
+                Suspensions::of(self).heed_suspensions(group, &owner),
                 end_of_watermarks(group),
                 self.region.read(group)
             )?;
@@ -387,9 +391,10 @@ impl Node {
             }
             // A new database must not need the pack store.
             if head.0 > 0 {
-                Box::pin(self.look_for_ties(group.number)).await?;
+                Box::pin(KeptTies::of(self).look_for_ties(group.number)).await?;
             }
-            let watermarks = async { owner.history().go_on_after(marked).await.map_err(refusal::of) };
+            let watermarks =
+                async { owner.history().checkpoints().go_on_after(marked).await.map_err(refusal::of) };
             if let ((), false) = futures::try_join!(watermarks, self.region.prepare(region, &owner))? {
                 return Ok(false);
             }

@@ -15,13 +15,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::inbox::{self, Subject};
 use super::planner::Successor;
 use super::{Handovers, OwnershipRecord};
-use crate::members::{HEARTBEAT, LONGEST_BEAT};
 use crate::node::Node;
-use crate::owner_table::OwnerEntry;
+use crate::ownership::owner_table::OwnerEntry;
+use crate::ownership::roster::{Kept, Part, Post, PostState, Roster, Rosters};
+use crate::peers::members::{HEARTBEAT, LONGEST_BEAT};
 use crate::placement::Server;
 use crate::placement::relaying::{self, Change, Field, Sizer};
 use crate::relay::RelayState;
-use crate::roster::{Kept, Part, Post, PostState, Roster, Rosters};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often a relay reads the roster while it has no owner to tell it of a change.
@@ -44,21 +44,13 @@ const NEW_AT_ONCE: usize = 2;
 const LENDERS: usize = 3;
 
 /// How many relays a server gives its databases.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RelayCount {
     /// So many for each that is in use, whatever its load.
     Fixed(usize),
     /// As many as each one's load needs.
+    #[default]
     ByLoad,
-}
-
-impl Default for RelayCount {
-    /// `ByLoad` lets one database outgrow a small machine, and keeps busy owners off the machines of etcd's leaders. It is off
-    /// because relays have yet to be checked by somebody who did not write them, and on separate machines. Make it the default
-    /// then. Until then, turn it on where a database overloads the largest machine. See journal/placing-relays.md.
-    fn default() -> Self {
-        Self::Fixed(0)
-    }
 }
 
 /// What an owner remembers of one database's relays.
@@ -68,12 +60,13 @@ struct Team<'a> {
     /// As it is stored, unless it has to be read.
     roster: Option<Option<Roster>>,
     watches: BTreeMap<String, Watch>,
-    avoided: BTreeMap<String, Instant>,
+    /// Since when each server that has failed as a relay is avoided, and each that was too slow.
+    avoided: [BTreeMap<String, Instant>; 2],
     formed: Instant,
     sizer: Sizer,
     /// How many it is to have, once it has read how many it has.
     wanted: Option<usize>,
-    /// Pools whose servers are considered too, since those of its own had no room, and when they were drawn.
+    /// Pools whose servers are considered too while it looks for one, and when they were drawn.
     lenders: (Vec<u16>, Option<Instant>),
 }
 
@@ -141,7 +134,7 @@ fn may_need_relays(handovers: &Handovers, count: RelayCount, entry: &OwnerEntry)
                 let tracker = entry.tracker.lock();
                 (tracker.load() as f32, tracker.cores())
             };
-            handovers.heartbeat.supply().is_some_and(|supply| relaying::is_candidate(load, supply))
+            handovers.heartbeat.cores().is_some_and(|cores| relaying::is_candidate(load, cores))
         }
     }
 }
@@ -164,10 +157,18 @@ impl<'a> Team<'a> {
         self.wanted = self.wanted.or(Some(staying(&posts).len()));
         posts.retain(|it| it.address != planner.address);
 
+        let attached = attached(&self.entry);
+        let is_complete =
+            posts.iter().filter(|it| attached.contains(&it.address)).count() >= self.wanted.unwrap_or(0);
+        if is_complete && !self.sizer.is_seeking() {
+            self.lenders = Default::default();
+        } else if self.lenders.1.is_none_or(|since| since.elapsed() > LONGEST_BEAT) {
+            self.lenders =
+                (fastrand::choose_multiple(planner.groups.numbers(), LENDERS), Some(Instant::now()));
+        }
         let mut homes = Vec::from_iter(posts.iter().map(|it| it.home));
         homes.extend([group.number, planner.members.home.number].iter().chain(&self.lenders.0));
-        let servers = planner.servers_of(homes, LONGEST_BEAT).await;
-        let attached = attached(&self.entry);
+        let servers = planner.servers_of(homes, HEARTBEAT).await;
         // After an outage of the commit store nobody has reported lately, and that says nothing of a relay.
         let is_up = |post: &Post| {
             servers.iter().any(|it| it.address == post.address) || !planner.members.is_in_touch()
@@ -224,7 +225,7 @@ impl<'a> Team<'a> {
         let stays =
             watch.since.elapsed() < if watch.has_served || !is_up { REPLACED_AFTER } else { TO_WARM_UP };
         if !stays {
-            self.avoided.insert(post.address.clone(), Instant::now());
+            self.avoided[0].insert(post.address.clone(), Instant::now());
         }
         stays
     }
@@ -250,10 +251,13 @@ impl<'a> Team<'a> {
                 return;
             }
         }
-        self.avoided.retain(|_, since| since.elapsed() < AVOIDED_FOR);
+        let [failed, dropped] = self.avoided.each_mut().map(|avoided| {
+            avoided.retain(|_, since| since.elapsed() < AVOIDED_FOR);
+            Vec::from_iter(avoided.keys().cloned())
+        });
         let demand = self.entry.tracker.lock().demand(&self.entry.owner, groups.number_of(self.entry.id()));
-        let (owner, avoided) = (handovers.heartbeat.server(), Vec::from_iter(self.avoided.keys().cloned()));
-        let field = Field { demand: &demand, owner: &owner, servers, avoided: &avoided };
+        let owner = handovers.heartbeat.server();
+        let field = Field { demand: &demand, owner: &owner, servers, failed: &failed, dropped: &dropped };
         let mut leave = |posts: &mut [Post], address: &str| {
             for post in posts.iter_mut().filter(|it| it.address == address) {
                 post.state = PostState::Leaving;
@@ -264,23 +268,21 @@ impl<'a> Team<'a> {
             let is_warming = posts.iter().any(|it| it.state == PostState::Warming);
             match self.sizer.next(self.formed.elapsed(), &field, &present, is_warming) {
                 Some(Change::Resize(count)) => *wanted = count,
-                Some(Change::Replace(address)) => leave(posts, &address),
+                Some(Change::Drop(address)) => {
+                    leave(posts, &address);
+                    *wanted = staying(posts).len();
+                    self.avoided[1].insert(address, Instant::now());
+                }
                 None => {}
             }
         }
-        for _ in *wanted..present.len() {
+        for _ in *wanted..staying(posts).len() {
             field.best_to_remove(&staying(posts)).inspect(|address| leave(posts, address));
         }
         while staying(posts).len() < *wanted {
             let taken = Vec::from_iter(posts.iter().map(|it| it.address.clone()));
             let is_fit = |it: &&Server| count != RelayCount::ByLoad || field.can_bear(it);
-            let Some(server) = field.best_to_add(&taken).filter(is_fit) else {
-                if self.lenders.1.is_none_or(|since| since.elapsed() > HEARTBEAT) {
-                    self.lenders =
-                        (fastrand::choose_multiple(groups.numbers(), LENDERS), Some(Instant::now()));
-                }
-                return;
-            };
+            let Some(server) = field.best_to_add(&taken).filter(is_fit) else { return };
             posts.push(Post {
                 address: server.address.clone(),
                 home: server.key.home,
@@ -288,7 +290,6 @@ impl<'a> Team<'a> {
                 state: PostState::Warming,
             });
         }
-        self.lenders = Default::default();
     }
 }
 

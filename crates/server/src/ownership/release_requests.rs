@@ -21,8 +21,8 @@ use super::handover::retire;
 use super::lease::Verdict;
 use super::standby::Standby;
 use super::{LeaseId, OwnershipRecord, OwnershipState};
-use crate::groups::Group;
-use crate::keys::Key;
+use crate::commit_store::groups::Group;
+use crate::commit_store::keys::Key;
 use crate::node::Node;
 
 /// Twice as long as any owner takes between two renewals. After that the client is sent back to it, and asks again.
@@ -147,6 +147,7 @@ async fn release(node: &Node, group: &Group, own: LeaseId, request: ReleaseReque
         .swap(Some(&ownership), Some(&ownership.with(OwnershipState::Vacant { successor })))
         .await?
     {
+        node.groups.conditions().audibility.note_release(Instant::now());
         tracing::warn!(database = %ownership.listing.name, "released, since a client cannot reach this server");
     }
     Ok(())

@@ -12,19 +12,21 @@ use std::sync::atomic::{
 };
 use std::time::Duration;
 
+use futures::future::join_all;
 use pagefold_format::DatabaseId;
-use pagefold_history::{Archive, Feed, Follower, Pace, in_spare_time};
+use pagefold_history::{Archive, Feed, Follower, Pace, await_followers, in_spare_time};
 use pagefold_protocol::Refusal;
+use pagefold_store::unhurried_if;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{OwnershipRecord, OwnershipState, Planner};
-use crate::groups::Group;
-use crate::heartbeat::Follows;
-use crate::keys::Key;
-use crate::owner_table::OwnerTable;
+use crate::commit_store::groups::Group;
+use crate::commit_store::keys::Key;
+use crate::ownership::owner_table::OwnerTable;
+use crate::peers::heartbeat::Follows;
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(200);
 /// A light standby reads the log this seldom. In between it only looks whether its owner is waiting to publish a layer.
@@ -45,7 +47,7 @@ const SAME_OWNER_FOR: Duration = Duration::from_secs(30);
 /// How a standby is to follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Duty {
-    /// At two reads a second, and with its first copy of the packs made slowly.
+    /// At a read or so a second, and with its first copy of the packs made slowly.
     Light,
     /// So that little is left to replay. It also watches the owner's lease.
     Close,
@@ -312,14 +314,15 @@ impl Standbys {
         let mut follower = followed.follower.lock().await;
         let mut closely_until = Instant::now();
         while let Some(follower) = follower.as_mut() {
-            let mut invitation = std::pin::pin!(followed.invitation.notified());
+            let invitation = followed.invitation.notified();
             let least = if followed.is_relayed() { Duty::Close } else { Duty::Light };
             let duty = least.max(*followed.duty.borrow());
             followed.pace.set_leisurely(duty == Duty::Light);
             if followed.is_summoned.swap(false, Relaxed) {
                 follower.check_copies();
             }
-            match follower.step().await {
+            let is_routine = duty != Duty::Succeed && followed.is_warm.load(Relaxed);
+            match unhurried_if(is_routine, follower.step()).await {
                 Ok(_) if followed.is_summoned.load(Relaxed) => {}
                 Ok(true) if !followed.is_warm.swap(true, Relaxed) => {
                     closely_until = Instant::now() + FOLLOW_CLOSELY_FOR;
@@ -342,12 +345,29 @@ impl Standbys {
                 Duty::Succeed if Instant::now() < closely_until => FOLLOW_CLOSELY_EVERY,
                 Duty::Close | Duty::Succeed => FOLLOW_EVERY,
             };
-            let called = async {
-                while timeout(LOOK_EVERY, &mut invitation).await.is_err()
-                    && !matches!(follower.is_awaited().await, Ok(true))
-                {}
+            _ = timeout(pause, invitation).await;
+        }
+    }
+
+    /// Wakes the light standbys whose owners are waiting for them, until it is cancelled. That takes one read in each group.
+    pub async fn keep_looking(&self) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let mut by_group = BTreeMap::<_, Vec<_>>::new();
+            for (id, followed) in self.followed.lock().iter() {
+                if *followed.duty.borrow() == Duty::Light && !followed.is_relayed() {
+                    by_group.entry(self.planner.groups.number_of(*id)).or_default().push(*id);
+                }
+            }
+            let look = async |(number, ids): (u16, Vec<DatabaseId>)| {
+                let group = self.planner.groups.numbered(number)?;
+                let awaited = timeout(LOOK_EVERY, await_followers(&*group.store, &ids)).await.ok()?.ok()?;
+                for (id, _) in ids.iter().zip(awaited).filter(|(_, is_awaited)| *is_awaited) {
+                    self.followed.lock().get(id).inspect(|it| it.invitation.notify_waiters());
+                }
+                Some(())
             };
-            _ = timeout(pause, called).await;
+            join_all(by_group.into_iter().map(look)).await;
         }
     }
 
@@ -396,10 +416,10 @@ impl Standbys {
             {
                 *last_record = None;
             }
-            match self
-                .answer(group, database, followed.is_warm.load(Relaxed), is_watched(), last_record)
-                .await
-            {
+            let is_routine = is_quiet && last_record.is_some();
+            let answer =
+                self.answer(group, database, followed.is_warm.load(Relaxed), is_watched(), last_record);
+            match unhurried_if(is_routine, answer).await {
                 Ok(Outlook::Due) => return true,
                 Ok(Outlook::Dismissed) => _ = dismissed_at.get_or_insert_with(Instant::now),
                 // While the store is away, a takeover is as likely as it will ever be.

@@ -16,6 +16,13 @@ const MOST_OVERHEAD: f32 = 5.0;
 const DEAREST_BYTE: f32 = 25e-9;
 /// A machine with this much of a core idle has no program that takes whatever it can.
 const LEISURE: f32 = 0.05;
+/// A host that slows its machine down by more has made it smaller.
+const MOST_SLOWED: f32 = 2.0;
+/// A machine that is all but idle counts as having this part of its cores busy, since any host takes a moment to wake a core.
+const LEAST_BUSY: f32 = 0.15;
+/// How much of the stolen part comes from the last second, and what is left of a bad spell after one. Half is gone in two minutes.
+const LATEST_WEIGHT_IN_STOLEN: f32 = 0.15;
+const STOLEN_KEPT: f32 = 0.994;
 const NEARLY_FULL: f32 = 0.85;
 /// These say for what part of the time the busiest reactor is running or waiting for a core.
 const IN_DEMAND: f32 = 0.3;
@@ -34,6 +41,8 @@ const MOST_LATE_SECONDS: u8 = 15;
 pub struct Usage {
     /// The cores that the server may run on.
     pub cores: f32,
+    /// Tells those from any other cores of its machine.
+    pub core_set: u64,
     /// What all of its threads have used.
     pub used: f32,
     /// What no program has used.
@@ -48,12 +57,15 @@ pub struct Usage {
     pub carried: f32,
     /// What the kernel and programs other than the cluster's have used.
     pub foreign: f32,
+    /// The part of the time that its machine's programs wanted, which the host has given to others.
+    pub stolen: f32,
 }
 
 impl Usage {
     /// That of a machine of one core with nothing to do.
     pub const IDLE: Self = Self {
         cores: 1.0,
+        core_set: 0,
         used: 0.0,
         idle: 1.0,
         running: 0.0,
@@ -61,7 +73,20 @@ impl Usage {
         link_speed: f32::INFINITY,
         carried: 0.0,
         foreign: 0.0,
+        stolen: 0.0,
     };
+
+    /// The same on a machine whose programs have had `busy` cores, and whose host has `stolen` more from them. Some kernels
+    /// have `counted` a part of that as the programs' own.
+    ///
+    /// A host steals only from a core that has work. So that time would move with a database, and counts as part of its demand.
+    /// Otherwise any machine that is idle would look larger than one that is at work.
+    pub fn slowed(self, busy: f32, stolen: f32, counted: f32) -> Self {
+        let slowness = ((busy + stolen) / (busy + counted).max(f32::EPSILON)).clamp(1.0, MOST_SLOWED);
+        let [used, running, foreign] = [self.used, self.running, self.foreign].map(|it| it * slowness);
+        let stolen = stolen / (stolen + busy.max(LEAST_BUSY * self.cores));
+        Self { used, running, foreign, stolen, ..self }
+    }
 }
 
 /// What is carried from one second to the next.
@@ -78,6 +103,8 @@ pub struct Assessor {
     never_resting: u16,
     crowded_out: u8,
     late_seconds: u8,
+    /// The stolen part of the last few seconds, and what is remembered of its peak.
+    stolen: [f32; 2],
 }
 
 /// Takes one second's figure into an average, and returns that.
@@ -127,17 +154,28 @@ impl Assessor {
         let change = if was_late && usage.used < STARVED_CORES { 1 } else { -1 };
         self.late_seconds = self.late_seconds.saturating_add_signed(change).min(MOST_LATE_SECONDS);
 
+        let [lately, peak] = &mut self.stolen;
+        *lately += (usage.stolen - *lately) * LATEST_WEIGHT_IN_STOLEN;
+        *peak = lately.max(*peak * STOLEN_KEPT);
+
         let most = if self.late_seconds >= SECONDS_UNTIL_SHUNNED { load } else { f32::MAX };
         let usual = self.usual_supply.get_or_insert(supply);
         *usual += (supply - *usual) * LATEST_WEIGHT_IN_USUAL;
         Headroom {
             cores: usage.cores,
-            usual_supply: usual.min(most),
+            usual_supply: *usual,
             bandwidth,
-            supply: smooth(&mut self.supply, supply).min(most),
-            capacity: smooth(&mut self.capacity, capacity).min(most),
+            supply: smooth(&mut self.supply, supply),
+            capacity: smooth(&mut self.capacity, capacity),
             strain: self.strain(),
         }
+        .at_most(most)
+    }
+
+    /// [`Usage::stolen`], as it has been for some ten seconds. It falls over minutes, since a machine that its databases have left
+    /// has little to steal.
+    pub fn stolen(&self) -> f32 {
+        self.stolen[1]
     }
 
     /// Whether the last second gave no sign of strain.

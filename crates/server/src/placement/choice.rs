@@ -25,8 +25,9 @@ pub fn owner_for<'a>(
     cores: f32,
     servers: impl Iterator<Item = &'a Server>,
 ) -> Option<&'a Server> {
-    let (starved, well): (Vec<_>, Vec<_>) = servers.partition(|it| it.is_starved);
-    let mut servers = if well.is_empty() { starved } else { well };
+    let (mut servers, trouble) = (Vec::from_iter(servers), |it: &&Server| (it.is_starved, it.is_robbed()));
+    let least = servers.iter().map(trouble).min()?;
+    servers.retain(|it| trouble(it) == least);
     let fullness = |it: &Server| it.report.headroom.map(|_| it.fullness(it.report.load + cores));
     if cores >= LIGHT {
         let cost = |it| fullness(it).unwrap_or(BARELY_FITS) + ALIKE * lot(database, it);
@@ -93,6 +94,7 @@ struct Flaws {
     is_too_small: bool,
     shares_rack: bool,
     lacks_cache: bool,
+    is_busy: bool,
 }
 
 /// What the standbys have taken on.
@@ -142,6 +144,7 @@ impl<'a> Pledges<'a> {
             is_too_small: fullness > limit,
             shares_rack: owner.fault_domain() == standby.fault_domain(),
             lacks_cache: followed > limit * cache_bytes.saturating_sub(bytes).min(cache_bytes / 2) as f32,
+            is_busy: standby.owns_busy_database(),
         }
     }
 
@@ -156,10 +159,14 @@ impl<'a> Pledges<'a> {
             let least = if demand.cores < LIGHT { 2.0 * ALIKE } else { 0.0 };
             let fullness = self.fullness(demand, owner, standby).max(least);
             let flaws = self.flaws(demand, owner, standby, BARELY_FITS);
-            (standby, (flaws, standby.key.home != demand.group), fullness + ALIKE * lot(demand.id, standby))
+            (
+                standby,
+                (flaws, standby.has_busy_host(), standby.key.home != demand.group),
+                fullness + ALIKE * lot(demand.id, standby),
+            )
         };
         let others = servers.iter().filter(|it| it.address != owner.address).map(judge);
-        let (standby, (flaws, _), _) =
+        let (standby, (flaws, ..), _) =
             others.min_by(|one, other| one.1.cmp(&other.1).then(one.2.total_cmp(&other.2)))?;
         Some((standby, flaws))
     }

@@ -2,9 +2,14 @@
 //!
 //! A machine that one database half fills stalls it whenever a fold or a neighbour takes the rest, long before it is overloaded.
 //! And a move costs least while both machines still have time to spare.
+//!
+//! Measured room varies with the host and with the database itself, so an idle machine always looks better. A database therefore goes
+//! only where there are more cores, or fewer [rivals](rivals) that can be named. Either can happen only so often.
+
+use std::cmp::Ordering;
 
 use super::round::{Account, NOTABLE, Round, UNTIL_MEASURED, cheapest};
-use super::tidying::{ROOMY, SHORTEST_STAY};
+use super::tidying::ROOMY;
 use super::{Demand, Reason, Strain};
 
 /// A database is large for a machine if it takes this part of its cores.
@@ -13,10 +18,8 @@ const LARGE: f32 = 0.25;
 const LEFT_TO_LEADER: f32 = 0.4;
 /// With fewer a second, its work is more likely an import, which will end.
 const FEWEST_REQUESTS: f32 = 150.0;
-/// It goes where it would have this many times as much room.
+/// It goes to more cores if it would have this many times as much room there.
 const WORTH_A_MOVE: f32 = 1.25;
-/// One that takes a whole core may come to need all of a machine, so it goes even for what an etcd follower takes.
-const WORTH_A_MOVE_OF_THE_BUSIEST: f32 = 1.08;
 /// Databases tend to grow together. So machines are compared by their room under this many times their load.
 const FORESEEN_GROWTH: f32 = 5.0;
 /// The cores that count against a leader's machine, since etcd's work grows too, and against one of another cell.
@@ -28,7 +31,7 @@ impl Round<'_> {
     pub fn make_way_for_growth(&mut self, has_asked: bool) -> bool {
         let calm = self.pool().filter(|at| self.accounts[*at].strain() == Some(Strain::Calm));
         let all = calm.flat_map(|from| self.settled_on(from, UNTIL_MEASURED).map(move |it| (it, from)));
-        let mut cramped = Vec::from_iter(all.filter(|(it, at)| is_cramped(it, &self.accounts[*at])));
+        let mut cramped = Vec::from_iter(all.filter(|(it, at)| self.is_cramped(it, &self.accounts[*at])));
         cramped.sort_by(|one, other| other.0.cores.total_cmp(&one.0.cores));
         let mut is_content = true;
         for (demand, from) in cramped {
@@ -46,18 +49,20 @@ impl Round<'_> {
 
     fn roomier_for(&self, demand: &Demand, from: usize) -> Option<usize> {
         let (here, cores) = (&self.accounts[from], self.accounts[from].server.cores());
-        // Of two that share a large machine, the smaller is cheaper to move.
-        let makes_way = |it: &&Demand| cores > 1.0 && it.cores < demand.cores && is_cramped(it, here);
-        let freed: f32 = self.settled_on(from, UNTIL_MEASURED).filter(makes_way).map(|it| it.cores).sum();
-        // Between small machines, room changes too often.
-        let may_go_to_equal = cores > 1.0 && demand.stay >= SHORTEST_STAY / 3;
-        let gain = if demand.cores >= 1.0 { WORTH_A_MOVE_OF_THE_BUSIEST } else { WORTH_A_MOVE };
-        let leaves_leader = self.spares_leaders && cores <= 1.0 && !here.server.report.leads.is_empty();
         let suits = |there: &Account<'_>| {
-            let is_roomier = (there.server.cores() > cores
-                || there.server.cores() == cores && may_go_to_equal)
-                && there.room() >= gain * (here.room() + demand.cores + freed);
-            (is_roomier || leaves_leader && there.server.report.leads.is_empty())
+            let is_better = match there.server.cores().total_cmp(&cores) {
+                Ordering::Greater => there.room() >= WORTH_A_MOVE * (here.room() + demand.cores),
+                Ordering::Equal => {
+                    let is_taken = there.has_notable()
+                        || there.server.owns_busy_database()
+                        || !there.server.report.relayed.is_empty();
+                    rivals(there, is_taken) < rivals(here, here.busiest > demand.cores)
+                }
+                Ordering::Less => false,
+            };
+            is_better
+                && !there.server.has_busy_host()
+                && !there.server.shares_cores_with(here.server)
                 && there.fullness_with(demand, 1.0) <= here.fullness().max(ROOMY)
         };
         let cost = |there: &Account<'_>| {
@@ -67,13 +72,20 @@ impl Round<'_> {
         };
         cheapest(self.takers(from).filter(|(_, it)| suits(it)).map(|(at, it)| (at, cost(it))))
     }
+
+    fn is_cramped(&self, demand: &Demand, here: &Account<'_>) -> bool {
+        let cores = here.server.cores();
+        let is_in_the_way = here.is_beside_leader_of(demand) && here.room() < LEFT_TO_LEADER * cores
+            || here.busiest > demand.cores && cores > 1.0
+            || self.is_relayed(demand);
+        demand.assigned.is_none()
+            && demand.requests >= FEWEST_REQUESTS
+            && demand.cores >= cores * if is_in_the_way { NOTABLE } else { LARGE }
+    }
 }
 
-fn is_cramped(demand: &Demand, here: &Account<'_>) -> bool {
-    let cores = here.server.cores();
-    let is_in_the_way = here.is_beside_leader_of(demand) && here.room() < LEFT_TO_LEADER * cores
-        || here.busiest > demand.cores && cores > 1.0;
-    demand.assigned.is_none()
-        && demand.requests >= FEWEST_REQUESTS
-        && demand.cores >= cores * if is_in_the_way { NOTABLE } else { LARGE }
+/// How much a database has to share a machine with: etcd's leader, any member of etcd, and another busy database.
+fn rivals(account: &Account<'_>, has_database: bool) -> u8 {
+    let report = &account.server.report;
+    2 * u8::from(!report.leads.is_empty()) + u8::from(report.votes) + 2 * u8::from(has_database)
 }

@@ -8,6 +8,7 @@
 
 mod assessment;
 pub mod choice;
+mod escape;
 mod growth;
 mod plan;
 pub mod relaying;

@@ -10,7 +10,7 @@ use pagefold_format::DatabaseId;
 use serde::{Deserialize, Serialize};
 
 use super::round::{Move, Round};
-use super::{Server, choice};
+use super::{Server, ServerKey, Strain, choice};
 
 /// Longer than it takes for an order to be carried out, or to show in a report.
 const UNTIL_REPORTED: Duration = Duration::from_secs(8);
@@ -33,6 +33,8 @@ pub enum Reason {
     FullCache,
     FewerWrites,
     Growing,
+    /// Only servers of version 7 report what calls for this, and only once the upgrade is complete.
+    BusyHost,
 }
 
 impl Reason {
@@ -41,9 +43,8 @@ impl Reason {
         use Reason::*;
         match self {
             Shutdown | Overload | Starvation | Outgrown | MakingRoom => true,
-            Operator | BackToAssigned | BackToCell | BesideLeader | FullCache | FewerWrites | Growing => {
-                false
-            }
+            Operator | BackToAssigned | BackToCell | BesideLeader | FullCache | FewerWrites | Growing
+            | BusyHost => false,
         }
     }
 
@@ -62,6 +63,7 @@ impl Reason {
             Self::FullCache => "that server's cache was too small for its databases",
             Self::FewerWrites => "fewer owners cost etcd fewer writes",
             Self::Growing => "that machine was filling up",
+            Self::BusyHost => "that machine's host kept it waiting",
         }
     }
 }
@@ -87,8 +89,8 @@ pub struct Plan {
     moves: BTreeMap<DatabaseId, (Move, Duration)>,
     standbys_kept_until: BTreeMap<DatabaseId, Duration>,
     needs_loan: bool,
-    /// Whether a busy database leaves the machine of etcd's leader even for one that is as small. It goes with relays by load.
-    pub spares_leaders: bool,
+    /// Since when each server that is strained has been so.
+    strained_since: BTreeMap<ServerKey, Duration>,
 }
 
 impl Plan {
@@ -113,9 +115,17 @@ impl Plan {
     pub fn next_steps<'a>(&mut self, now: Duration, home: u16, servers: &'a [Server]) -> Vec<Step<'a>> {
         self.follow_moves(now, servers);
         let mut round = Round::new(home, servers, self.moves.values().map(|(each, _)| *each));
-        round.spares_leaders = self.spares_leaders;
+        let strained =
+            round.accounts.iter().filter(|it| it.strain() > Some(Strain::Calm)).map(|it| it.server.key);
+        self.strained_since =
+            strained.map(|key| (key, *self.strained_since.get(&key).unwrap_or(&now))).collect();
+        for account in &mut round.accounts {
+            account.strained_for = now - *self.strained_since.get(&account.server.key).unwrap_or(&now);
+        }
         let is_relieved = round.relieve_all(self.needs_loan);
-        self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved;
+        let have_escaped = round.leave_busy_hosts();
+        self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved || !have_escaped;
+        round.leave_room_for_relayed();
         round.tidy();
         let mut steps = Vec::new();
         for (each, step) in round.into_moves() {

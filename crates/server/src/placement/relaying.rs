@@ -1,8 +1,8 @@
 //! How many relays a database should have, and on which servers.
 //!
-//! A relay adds a hop to each of a writer's requests. So a database gets relays only once it half fills its owner, and more
-//! whenever they are half full. They leave slowly. They are on machines of their own, in as many racks as there are, and not
-//! beside etcd's leaders.
+//! A relay adds a hop to each of a writer's requests, and each costs the owner some time. So a database gets relays only once it
+//! is about to outgrow its machine, and no more than the typical one of them needs. One that is much fuller than the rest is
+//! replaced. They are on machines of their own, in as many racks as there are, and not beside etcd.
 
 use std::time::Duration;
 
@@ -11,41 +11,43 @@ use super::{Demand, Server, Strain, host};
 
 /// A stall takes as long again to drain at this fullness, and six times as long at 85%.
 const HALF_FULL: f32 = 0.5;
-/// Relays are added until they would be this full.
+/// Requests queue noticeably from here on.
+const TOO_FULL: f32 = 0.7;
+/// Relays are added or removed until they would be this full.
 const AIMED_AT: f32 = 0.4;
 /// Below this part of a machine, a database is not what fills that, and could do with less.
 const QUARTER: f32 = 0.25;
 /// A server that is fuller with other work gets a relay only for want of another.
 const HAS_ROOM: f32 = 0.3;
+/// A large machine needs only this part idle, or a core if that is more, to ride out a fold.
+const SLACK: f32 = 0.2;
+/// The part of a machine's limit that a database has to take by itself.
+const OWN_PART: f32 = 0.7;
 /// With fewer a second, its work is more likely an import or a scan, which one client makes and a relay would not share out.
 const FEWEST_REQUESTS: f32 = 500.0;
 /// Each client has two.
 const FEWEST: usize = 2;
 const MOST: usize = 32;
-/// How long a reason has to last. A fold fills a small machine for a second or two.
-const UNTIL_ADDED: Duration = Duration::from_secs(3);
-const UNTIL_REPLACED: Duration = Duration::from_secs(10);
-const UNTIL_REMOVED: Duration = Duration::from_secs(300);
 /// How long it takes for a change to show in the reports.
 const UNTIL_REPORTED: Duration = Duration::from_secs(5);
-/// Once one has been removed, another may follow after this long.
-const BETWEEN_REMOVALS: Duration = Duration::from_secs(30);
 
 /// What to do about a database's relays.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
     /// Have so many.
     Resize(usize),
-    /// Have another server in this one's place.
-    Replace(String),
+    /// Do without this one, whose substitute is serving.
+    Drop(String),
 }
 
 /// What is carried from one look at a database to the next. A new owner starts afresh.
 #[derive(Default)]
 pub struct Sizer {
-    /// The change that has been called for, and when it is due.
+    /// What has been called for, and since when.
     pending: Option<(Urge, Duration)>,
     quiet_until: Duration,
+    /// A relay that is to leave once there are so many.
+    replaced: Option<(String, usize)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +55,14 @@ enum Urge {
     More,
     Other,
     Fewer,
+    None,
+}
+
+/// What the reports call for, and for how many seconds they have to do so.
+struct Call {
+    urge: Urge,
+    count: usize,
+    seconds: u64,
 }
 
 impl Sizer {
@@ -66,30 +76,66 @@ impl Sizer {
     ) -> Option<Change> {
         if is_warming {
             self.quiet_until = now + UNTIL_REPORTED;
+        } else if let Some((address, count)) = self.replaced.take() {
+            return Some(match relays.len() == count && relays.contains(&address) {
+                true => Change::Drop(address),
+                false => Change::Resize(count - 1),
+            });
         }
-        let Some((urge, change)) = field.called_for(relays) else {
+        let Some(Call { urge, count, seconds }) = field.called_for(relays) else {
             self.pending = None;
             return None;
         };
         self.pending.take_if(|(pending, _)| *pending != urge);
-        let wait = match urge {
-            Urge::More => UNTIL_ADDED,
-            Urge::Other => UNTIL_REPLACED,
-            Urge::Fewer => UNTIL_REMOVED,
-        };
-        let (_, due) = *self.pending.get_or_insert((urge, now + wait));
+        let (_, since) = *self.pending.get_or_insert((urge, now));
         // Relays that never attach must not be tried for ever.
-        (now >= due && (urge == Urge::Fewer || now >= self.quiet_until)).then(|| {
-            self.pending = (urge == Urge::Fewer).then_some((urge, now + BETWEEN_REMOVALS));
-            self.quiet_until = now + UNTIL_REPORTED;
-            change
-        })
+        if now < since + Duration::from_secs(seconds) || urge != Urge::None && now < self.quiet_until {
+            return None;
+        }
+        (self.pending, self.quiet_until, self.replaced) = (None, now + UNTIL_REPORTED, None);
+        if urge == Urge::Other {
+            field
+                .best_to_add(relays)
+                .filter(|it| field.can_bear(it) && field.has_room(it) && !it.has_busy_host())?;
+            self.replaced = Some((field.misfit(relays)?.address.clone(), count));
+        }
+        Some(Change::Resize(count))
+    }
+
+    /// Whether it may soon need another server.
+    pub fn is_seeking(&self) -> bool {
+        matches!(self.pending, Some((Urge::More | Urge::Other, _)))
     }
 }
 
-/// Whether a database with so many requests a second, and cores, may need relays. Its owner has `supply` to give.
-pub fn is_candidate((requests, cores): (f32, f32), supply: f32) -> bool {
-    requests >= FEWEST_REQUESTS && cores >= (QUARTER * supply).max(QUARTER)
+/// Whether a database with so many requests a second, and cores, may need relays on a machine with `all` cores.
+pub fn is_candidate((requests, cores): (f32, f32), all: f32) -> bool {
+    is_in_demand(requests) && cores >= QUARTER * all
+}
+
+/// Whether a database with so many requests a second has many clients at work.
+pub fn is_in_demand(requests: f32) -> bool {
+    requests >= FEWEST_REQUESTS
+}
+
+/// The load that a machine carries well, if it has so much to give. It is half of a small one.
+fn limit(supply: f32) -> f32 {
+    (supply - (SLACK * supply).max(1.0)).max(HALF_FULL * supply)
+}
+
+/// The middle one, or the mean of the two in the middle. It is 0 if there are none.
+fn median(values: impl Iterator<Item = f32>) -> f32 {
+    let mut all = Vec::from_iter(values);
+    all.sort_by(f32::total_cmp);
+    all.get(all.len() / 2).map_or(0.0, |upper| (upper + all[(all.len() - 1) / 2]) / 2.0)
+}
+
+fn fullness(server: &Server) -> f32 {
+    server.fullness(server.report.load).max(server.link_fullness(server.report.traffic)).min(1.0)
+}
+
+fn is_saturated(server: &Server) -> bool {
+    server.report.headroom.is_some_and(|it| it.strain == Strain::Saturated)
 }
 
 /// What the choice is made from.
@@ -98,19 +144,26 @@ pub struct Field<'a> {
     pub owner: &'a Server,
     pub servers: &'a [Server],
     /// Those that have lately failed as this database's relays.
-    pub avoided: &'a [String],
+    pub failed: &'a [String],
+    /// Those that have lately been too slow for it.
+    pub dropped: &'a [String],
 }
 
 /// What is wrong with a relay, the worst first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Flaws {
     is_starved: bool,
-    is_too_full: bool,
+    is_useless: bool,
     has_failed: bool,
+    has_busy_host: bool,
     /// How many of the owner and the other relays are on its machine.
     shares_machine: usize,
+    /// The rack may have lost power, and a server's last report outlasts it.
+    is_in_rack_of_failed: bool,
     is_full: bool,
     is_beside_leader: bool,
+    /// It has an etcd member, or a part in another busy database.
+    is_taken: bool,
     /// The standby has the pages already, and is to take over with a relay's cache.
     is_not_standby: bool,
     /// As `shares_machine`.
@@ -119,53 +172,66 @@ struct Flaws {
 }
 
 impl<'a> Field<'a> {
-    /// What the reports call for, as they are now.
-    fn called_for(&self, relays: &[String]) -> Option<(Urge, Change)> {
+    fn called_for(&self, relays: &[String]) -> Option<Call> {
         let (id, owner, count) = (self.demand.id, self.owner.report.headroom?, relays.len());
-        let is_saturated = |it: &Server| it.report.headroom.is_some_and(|it| it.strain == Strain::Saturated);
+        // A database that has lost all that it had would otherwise go on replacing them.
+        let none = Call { urge: Urge::None, count: 0, seconds: 300 };
         if count == 0 {
-            // It is the machine that has to be full. Relays do nothing for one thread that is.
-            let is_pressed = is_candidate((self.demand.requests, self.demand.cores), owner.supply)
-                && self.owner.report.load >= HALF_FULL * owner.supply;
-            let wanted = if is_saturated(self.owner) { 2 * FEWEST } else { FEWEST };
-            // It may have lost all that it had, and would otherwise go on replacing them.
-            return Some(if is_pressed {
-                (Urge::More, Change::Resize(wanted))
-            } else {
-                (Urge::Fewer, Change::Resize(0))
-            });
+            return Some(self.call_for_first().unwrap_or(none));
         }
-        let servers = Vec::from_iter(relays.iter().filter_map(|it| self.find(it)));
-        let sum = |of: &dyn Fn(&Server) -> f32| servers.iter().map(|it| of(it)).sum::<f32>();
-        let known = servers.len().max(1) as f32;
-        let fullness =
-            sum(&|it| it.fullness(it.report.load).max(it.link_fullness(it.report.traffic)).min(1.0)) / known;
-        let own_part = sum(&|it| it.fullness(it.relaying(id))) / known;
-        if self.owner.report.load + sum(&|it| it.relaying(id)) < QUARTER * owner.supply {
-            return Some((Urge::Fewer, Change::Resize(0)));
+        let servers = || relays.iter().filter_map(|it| self.find(it));
+        let whole = self.owner.report.load + servers().map(|it| it.relaying(id)).sum::<f32>();
+        if whole < limit(owner.supply) / 2.0 {
+            return Some(none);
         }
-        if count < FEWEST || fullness > HALF_FULL && own_part > QUARTER && count < MOST {
-            // What a saturated server is asked for can't be seen.
-            let growth =
-                if servers.iter().any(|it| is_saturated(it)) { 2.0 } else { (fullness / AIMED_AT).min(2.0) };
-            let wanted = ((count as f32 * growth).ceil() as usize).clamp(FEWEST, MOST);
-            return Some((Urge::More, Change::Resize(wanted)));
+        let typical = median(servers().map(fullness));
+        let own_part = median(servers().map(|it| it.fullness(it.relaying(id))));
+        let enough_for =
+            |fullness: f32| ((count as f32 * fullness / AIMED_AT).ceil() as usize).clamp(FEWEST, MOST);
+        if count < FEWEST || typical > HALF_FULL && own_part > QUARTER && count < MOST {
+            // A job or a busy host fills them for some seconds. So does a backlog, which shows no more than that they are too few.
+            let seconds = if typical > TOO_FULL || count < FEWEST { 3 } else { 20 };
+            return Some(Call { urge: Urge::More, count: enough_for(typical).min(2 * count), seconds });
         }
-        if let Some(crowded) = servers.iter().find(|it| !self.can_bear(it))
-            && self.best_to_add(relays).is_some_and(|it| self.has_room(it))
-        {
-            return Some((Urge::Other, Change::Replace(crowded.address.clone())));
+        if own_part < QUARTER && count > FEWEST {
+            let count = enough_for(typical.max(own_part).min(HAS_ROOM)).min(count - 1);
+            return Some(Call { urge: Urge::Fewer, count, seconds: 60 });
         }
-        (own_part < QUARTER && count > FEWEST).then(|| (Urge::Fewer, Change::Resize(count - 1)))
+        self.misfit(relays).map(|_| Call { urge: Urge::Other, count: count + 1, seconds: 10 })
+    }
+
+    /// It is the machine that has to be full. Relays do nothing for one thread that is.
+    fn call_for_first(&self) -> Option<Call> {
+        let (&Demand { requests, cores, .. }, owner) = (self.demand, self.owner.report.headroom?);
+        let is_pressed = is_candidate((requests, cores), owner.cores)
+            && cores >= OWN_PART * limit(owner.supply)
+            && self.owner.report.load >= limit(owner.supply);
+        is_pressed.then_some(())?;
+        let is_larger =
+            |it: &Server| it.cores() > owner.cores && limit(it.capacity()) > it.report.load + cores;
+        // A move is the better cure, also where other programs take the machine.
+        let may_move = self.demand.moving_to.is_some()
+            || owner.supply < HALF_FULL * owner.cores
+            || self.servers.iter().any(is_larger);
+        // A fold fills a small machine for a second or two, but saturation has lasted longer.
+        let (count, seconds) = if is_saturated(self.owner) { (2 * FEWEST, 1) } else { (FEWEST, 3) };
+        Some(Call { urge: Urge::More, count, seconds: if may_move { 12 } else { seconds } })
+    }
+
+    /// A relay whose machine is slow, is kept waiting by its host, or is taken by other work.
+    fn misfit(&self, relays: &[String]) -> Option<&'a Server> {
+        let all = relays.iter().filter_map(|it| self.find(it));
+        all.filter(|it| !self.can_bear(it) || it.is_robbed() || fullness(it) > TOO_FULL)
+            .max_by(|one, other| fullness(one).total_cmp(&fullness(other)))
     }
 
     /// Whether a server would be of any use as this database's relay.
     pub fn can_bear(&self, server: &Server) -> bool {
-        !server.is_starved && self.other_work(server) <= HALF_FULL
+        !server.is_starved && !server.shares_cores_with(self.owner) && self.other_work(server) <= HALF_FULL
     }
 
     fn has_room(&self, server: &Server) -> bool {
-        !server.is_starved && self.other_work(server) <= HAS_ROOM
+        self.other_work(server) <= HAS_ROOM
     }
 
     /// How full a server is without this database's relay.
@@ -202,15 +268,21 @@ impl<'a> Field<'a> {
     fn flaws(&self, server: &Server, relays: &[String]) -> Flaws {
         let others = relays.iter().filter(|it| **it != server.address).filter_map(|it| self.find(it));
         let others = Vec::from_iter(others.chain([self.owner]));
+        let is_in_its_rack = |it: &Server| it.fault_domain() == server.fault_domain();
         Flaws {
             is_starved: server.is_starved,
-            is_too_full: !self.can_bear(server),
-            has_failed: self.avoided.contains(&server.address),
+            is_useless: !self.can_bear(server),
+            has_failed: self.failed.contains(&server.address) || self.dropped.contains(&server.address),
+            has_busy_host: server.has_busy_host(),
             shares_machine: others.iter().filter(|it| host(&it.address) == host(&server.address)).count(),
+            is_in_rack_of_failed: self.failed.iter().filter_map(|it| self.find(it)).any(is_in_its_rack),
             is_full: !self.has_room(server),
             is_beside_leader: !server.report.leads.is_empty(),
+            is_taken: server.report.votes
+                || server.owns_busy_database()
+                || server.report.relayed.iter().any(|it| it.id != self.demand.id),
             is_not_standby: self.demand.standby != Some(server.key),
-            shares_rack: others.iter().filter(|it| it.fault_domain() == server.fault_domain()).count(),
+            shares_rack: others.iter().filter(|it| is_in_its_rack(it)).count(),
             is_in_other_cell: server.key.home != self.demand.group,
         }
     }

@@ -2,8 +2,14 @@
 //!
 //! A database that is too much for its machine by itself goes to a larger one, whose smaller databases make room. Otherwise
 //! the fewest databases leave that end the overload. Nothing moves merely because another server has less to do.
+//!
+//! A database that has relays, or is about to get them, stays where it is, and its neighbours leave.
 
+use std::time::Duration;
+
+use super::relaying::is_candidate;
 use super::round::{Account, BARELY_FITS, FITS, NOTABLE, Round, UNTIL_MEASURED, cheapest};
+use super::tidying::ROOMY;
 use super::{Demand, Reason, Strain};
 
 /// How full a server is left.
@@ -16,8 +22,14 @@ const LARGER: f32 = 1.5;
 const ROOMIER: f32 = 1.2;
 /// A server as full as this has no room at all.
 const BRIMFUL: f32 = 0.95;
+/// An owner with relays that has been strained for so long may have a slow machine, and its best relay's is worth one try.
+const LASTING: Duration = Duration::from_secs(15);
+/// A database that takes less of a machine does not disturb it.
+const NEGLIGIBLE: f32 = 0.01;
+/// Nor does any, while the owner of a database with relays is no fuller than this. Each move stalls its clients.
+const AT_EASE: f32 = 0.4;
 /// What counts for and against a server, each as if it were so much fuller.
-const IS_WARM: f32 = -0.15;
+const IS_WARM: f32 = -0.3;
 const IS_BESIDE_LEADER: f32 = 0.2;
 const IS_IN_OTHER_CELL: f32 = 0.25;
 const HAS_RIVAL: f32 = 0.3;
@@ -40,9 +52,15 @@ impl<'a> Round<'a> {
             Some(Strain::Overloaded | Strain::Calm) | None => (1.0, Reason::Overload),
         };
         let server = self.accounts[from].server;
-        let (outgrown, mut rest): (Vec<_>, Vec<_>) = self
-            .settled_on(from, UNTIL_MEASURED)
-            .partition(|it| reason == Reason::Overload && it.cores > FITS * server.capacity());
+        let is_due_relays = |it: &Demand| {
+            self.accounts[from].strain() == Some(Strain::Saturated)
+                && it.cores > server.report.load / 2.0
+                && is_candidate((it.requests, it.cores), server.cores())
+        };
+        let (outgrown, mut rest): (Vec<_>, Vec<_>) = self.settled_on(from, UNTIL_MEASURED).partition(|it| {
+            reason == Reason::Overload
+                && (it.cores > FITS * server.capacity() || self.is_relayed(it) || is_due_relays(it))
+        });
         // An operator's choice gives way only where the server has nothing left, and nothing else can go.
         let (is_brimful, is_assigned) =
             (self.is_brimful(from), |it: &&Demand| it.assigned == Some(server.key));
@@ -62,6 +80,30 @@ impl<'a> Round<'a> {
         let (assigned, free) = rest.into_iter().partition(is_assigned);
         self.shed(from, free, growth, reason)
             || is_brimful && self.accounts[from].leaving == 0 && self.shed(from, assigned, growth, reason)
+    }
+
+    /// Moves the other databases off each machine whose busiest has relays, since that one can't be shared out any further.
+    pub fn leave_room_for_relayed(&mut self) {
+        for from in Vec::from_iter(self.pool().filter(|at| self.owns_relayed(*at))) {
+            let here = self.accounts[from].server;
+            let is_in_the_way = |it: &&Demand| {
+                it.id != here.report.databases[0].id
+                    && it.assigned.is_none()
+                    && it.cores >= NEGLIGIBLE * here.cores()
+            };
+            for demand in Vec::from_iter(self.settled_on(from, UNTIL_MEASURED).filter(is_in_the_way)) {
+                if self.accounts[from].fullness() <= AT_EASE {
+                    break;
+                }
+                let to = self.taker_for(demand, from, 1.0, ROOMY).filter(|_| self.has_budget(from));
+                if let Some(to) = to.filter(|to| {
+                    !self.accounts[*to].server.shares_cores_with(here)
+                        && !self.accounts[*to].server.is_robbed()
+                }) {
+                    self.order(demand, from, to, 1.0, Reason::MakingRoom);
+                }
+            }
+        }
     }
 
     fn is_brimful(&self, server: usize) -> bool {
@@ -101,10 +143,22 @@ impl<'a> Round<'a> {
 
     /// A server that can give a database much more than it has now, once smaller ones have left.
     fn larger_for(&self, demand: &Demand, from: usize, growth: f32, settles: bool) -> Option<usize> {
-        let present = self.accounts[from].server.report.headroom?;
+        let (here, present) = (&self.accounts[from], self.accounts[from].server.report.headroom?);
         let offer = |(at, account): (usize, &Account<'_>)| {
             let (headroom, mut cleared) = (account.server.report.headroom?, account.clone());
             self.making_way_for(demand, at).for_each(|it| cleared.remove(it));
+            if self.is_relayed(demand) && headroom.cores <= present.cores {
+                // Its relays all do the same work, so the one that spends least has the fastest machine. It is warm, too.
+                let spent = account.server.relaying(demand.id);
+                let is_worth_a_try = here.strained_for >= LASTING
+                    && demand.has_strained.is_none()
+                    && spent > 0.0
+                    && headroom.cores == present.cores
+                    && !account.server.shares_cores_with(here.server)
+                    && !account.server.has_busy_host()
+                    && !account.server.report.votes;
+                return is_worth_a_try.then(|| (at, BRIMFUL + account.fullness()));
+            }
             let is_larger = headroom.supply >= LARGER * present.supply
                 && headroom.capacity - cleared.load >= LARGER * demand.cores
                 && demand.has_strained.is_none_or(|supply| headroom.supply >= ROOMIER * supply);
@@ -125,9 +179,12 @@ pub fn cost(account: &Account<'_>, demand: &Demand, growth: f32) -> f32 {
     let circumstances = [
         (demand.standby == Some(account.server.key), IS_WARM),
         (account.is_beside_leader_of(demand), IS_BESIDE_LEADER),
+        (!account.server.report.relayed.is_empty(), HAS_RIVAL),
         (demand.group != account.server.key.home, IS_IN_OTHER_CELL),
         (account.has_notable() && demand.cores >= NOTABLE * account.server.cores(), HAS_RIVAL),
         (!account.has_cache_for(demand), LACKS_CACHE),
     ];
-    account.fullness_with(demand, growth) + circumstances.iter().filter(|it| it.0).map(|it| it.1).sum::<f32>()
+    account.fullness_with(demand, growth)
+        + account.server.report.stolen
+        + circumstances.iter().filter(|it| it.0).map(|it| it.1).sum::<f32>()
 }

@@ -5,6 +5,12 @@ use pagefold_format::DatabaseId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::relaying::is_candidate;
+
+/// From the first of these parts of stolen time a server is given no work that can go elsewhere. From the second, its work leaves.
+const SHUNNED_FROM: f32 = 0.3;
+const ROBBED_FROM: f32 = 0.45;
+
 /// Names a server in few bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerKey {
@@ -50,9 +56,18 @@ pub struct Report {
     pub databases: Vec<Demand>,
     /// Those that it stands by for, and whether it is warm for each.
     pub follows: Vec<(DatabaseId, bool)>,
-    /// Those that it relays. They count in `load` and `traffic`. It is stored apart, where version 6 does not look.
+    /// Those that it relays. They count in `load` and `traffic`. This and the rest are stored apart, where version 6 does not look.
     #[serde(skip)]
     pub relayed: Vec<Relayed>,
+    /// Whether a member of etcd is on its machine.
+    #[serde(skip)]
+    pub votes: bool,
+    /// As in [`Usage`](super::Usage), if it is known.
+    #[serde(skip)]
+    pub core_set: Option<u64>,
+    /// As in [`Assessor::stolen`](super::Assessor::stolen).
+    #[serde(skip)]
+    pub stolen: f32,
 }
 
 /// What one database takes of a relay.
@@ -118,6 +133,15 @@ pub struct Demand {
     pub assigned: Option<ServerKey>,
 }
 
+impl Headroom {
+    /// With no more than so many cores to give.
+    pub fn at_most(self, cores: f32) -> Self {
+        let [supply, usual_supply, capacity] =
+            [self.supply, self.usual_supply, self.capacity].map(|it| it.min(cores));
+        Self { supply, usual_supply, capacity, ..self }
+    }
+}
+
 impl Server {
     pub fn capacity(&self) -> f32 {
         self.report.headroom.map_or(0.0, |it| it.capacity)
@@ -142,6 +166,29 @@ impl Server {
     /// What it may be lost along with: its rack, or else its machine.
     pub fn fault_domain(&self) -> &str {
         self.report.rack.as_deref().unwrap_or(host(&self.address))
+    }
+
+    /// Whether its host has lately kept it waiting so much that its requests are slow.
+    pub fn is_robbed(&self) -> bool {
+        self.report.stolen >= ROBBED_FROM
+    }
+
+    /// Whether it is, or may soon be again.
+    pub fn has_busy_host(&self) -> bool {
+        self.report.stolen >= SHUNNED_FROM
+    }
+
+    /// Whether both draw on the same cores, so that neither can relieve the other.
+    pub fn shares_cores_with(&self, other: &Self) -> bool {
+        let is_local = |host: &str| host.starts_with("127.") || ["localhost", "[::1]"].contains(&host);
+        let [one, another] = [self, other].map(|it| host(&it.address));
+        (one == another || is_local(one) && is_local(another))
+            && self.report.core_set.zip(other.report.core_set).is_none_or(|(one, other)| one == other)
+    }
+
+    /// Whether one of its databases takes so much of it that it may need relays.
+    pub fn owns_busy_database(&self) -> bool {
+        self.report.databases.first().is_some_and(|it| is_candidate((it.requests, it.cores), self.cores()))
     }
 
     /// The cores that it spends as a database's relay.

@@ -1,9 +1,11 @@
 //! The books of one round of planning: what each server will carry once the moves so far have been made.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use pagefold_format::DatabaseId;
 
+use super::relaying::is_in_demand;
 use super::{Demand, Reason, Server, ServerKey, Step, Strain, Task};
 
 /// No database is moved to a server that would then be fuller than this, unless it comes from one that has no room at all.
@@ -46,6 +48,7 @@ pub struct Account<'a> {
     pub bytes: u64,
     /// How many databases are on their way from it.
     pub leaving: usize,
+    pub strained_for: Duration,
 }
 
 impl Account<'_> {
@@ -102,8 +105,8 @@ impl Account<'_> {
 pub struct Round<'a> {
     pub home: u16,
     pub accounts: Vec<Account<'a>>,
-    /// As in [`Plan`](super::Plan).
-    pub spares_leaders: bool,
+    /// The databases that any of them relays.
+    relayed: BTreeSet<DatabaseId>,
     moving: BTreeSet<DatabaseId>,
     new: Vec<(Move, Step<'a>)>,
 }
@@ -117,10 +120,11 @@ impl<'a> Round<'a> {
             traffic: server.report.traffic,
             bytes: server.report.bytes,
             leaving: 0,
+            strained_for: Duration::ZERO,
         };
         let accounts = servers.iter().map(open).collect();
-        let mut round =
-            Self { home, accounts, spares_leaders: false, moving: BTreeSet::new(), new: Vec::new() };
+        let relayed = servers.iter().flat_map(|it| &it.report.relayed).map(|it| it.id).collect();
+        let mut round = Self { home, accounts, relayed, moving: BTreeSet::new(), new: Vec::new() };
         under_way.for_each(|each| round.book(each));
         round
     }
@@ -137,7 +141,19 @@ impl<'a> Round<'a> {
     /// The servers that may be given a database of `from`.
     pub fn takers(&self, from: usize) -> impl Iterator<Item = (usize, &Account<'a>)> {
         let all = self.accounts.iter().enumerate();
-        all.filter(move |(at, account)| *at != from && account.strain() == Some(Strain::Calm))
+        all.filter(move |(at, account)| {
+            *at != from && account.strain() == Some(Strain::Calm) && !self.owns_relayed(*at)
+        })
+    }
+
+    /// Whether a database is busy, and has relays. Each move stalls all of its many clients.
+    pub fn is_relayed(&self, demand: &Demand) -> bool {
+        is_in_demand(demand.requests) && self.relayed.contains(&demand.id)
+    }
+
+    /// Whether the busiest database of a server is such a one.
+    pub fn owns_relayed(&self, server: usize) -> bool {
+        self.accounts[server].server.report.databases.first().is_some_and(|it| self.is_relayed(it))
     }
 
     /// The databases that have been on a server for so many seconds, and are not leaving. The busiest is first.

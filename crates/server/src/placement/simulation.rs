@@ -4,7 +4,8 @@
 //! its databases, reports come every three seconds, and a move takes four. One machine in ten has four cores, cores differ in
 //! speed, and one cell in five has no large machine. Each minute other databases become the busiest.
 //!
-//! For relays every machine has one core, and pays for its network as small machines were measured to.
+//! For relays all machines are small, and pay for their network as such machines were measured to. Noisy ones differ in speed by two, and
+//! their hosts steal up to 40% of whatever they would use. A part of what relays' trunks cost an owner's machine is not seen to be its.
 //!
 //! `cargo test --release -p pagefold-server placement::simulation -- --nocapture`
 
@@ -19,7 +20,6 @@ use super::tests::{demand, server};
 use super::tidying::writes_for;
 use super::*;
 
-const CELL: usize = 40;
 const RACKS: usize = 6;
 /// For each thousand machines there are 4,000 databases and 80,000 transactions a second, drawn by Zipf's law.
 const DATABASES: usize = 4000;
@@ -27,13 +27,32 @@ const RATE: f32 = 80_000.0;
 const SECONDS_A_TRANSACTION: f32 = 250e-6;
 /// The same with the network: on an owner without relays, on one with them, on the relay that it goes through, and on each other.
 const CHARGED: [f32; 4] = [475e-6, 108e-6, 380e-6, 6e-6];
+const MOST_STOLEN: f32 = 0.4;
+const UNSEEN: f32 = 0.4;
 const WARM_UP_SECONDS: u32 = 3;
 const MOVE_SECONDS: u32 = 4;
 const SPELL: u32 = 60;
 
+/// What kind of fleet it is.
+#[derive(Clone, Copy)]
+struct Shape {
+    machines: usize,
+    cell: usize,
+    /// Those of the larger machines, and of the rest.
+    cores: [f32; 2],
+    is_noisy: bool,
+}
+
+const MIXED: Shape = Shape { machines: 1000, cell: 40, cores: [4.0, 1.0], is_noisy: false };
+const SMALL: Shape = Shape { cores: [1.0; 2], ..MIXED };
+const NOISY: Shape = Shape { machines: 360, cell: 12, cores: [2.0; 2], is_noisy: true };
+
 struct Machine {
     cores: f32,
     speed: f32,
+    /// The part of its busy time that its host takes at present.
+    stolen: f32,
+    easy_seconds: u8,
     /// What etcd and Ceph take.
     others: f32,
     is_up: bool,
@@ -53,6 +72,7 @@ struct Database {
 }
 
 struct Fleet {
+    shape: Shape,
     rng: Rng,
     now: u32,
     machines: Vec<Machine>,
@@ -60,7 +80,7 @@ struct Fleet {
     rates: Vec<f32>,
     /// One for each cell, or none at all.
     plans: Vec<Plan>,
-    moves: Vec<(u32, Reason)>,
+    moves: Vec<(u32, Reason, DatabaseId)>,
     loans: usize,
     /// Present if the machines are small, and databases get relays.
     teams: Option<BTreeMap<DatabaseId, Team>>,
@@ -71,35 +91,30 @@ struct Team {
     sizer: Sizer,
     /// Each one's machine, and from when it serves.
     relays: Vec<(usize, u32)>,
+    wanted: usize,
+    lenders: Vec<u16>,
+    dropped: Vec<String>,
 }
 
 impl Fleet {
-    fn new(count: usize, seed: u64) -> Self {
-        Self::of(count, seed, 4.0)
-    }
-
-    fn small(count: usize, seed: u64) -> Self {
-        let mut fleet = Self { teams: Some(BTreeMap::new()), ..Self::of(count, seed, 1.0) };
-        fleet.plans.iter_mut().for_each(|plan| plan.spares_leaders = true);
-        fleet
-    }
-
-    /// The larger machines have so many cores.
-    fn of(count: usize, seed: u64, most_cores: f32) -> Self {
-        let mut rng = Rng::with_seed(seed);
+    fn new(shape: Shape, seed: u64) -> Self {
+        let (mut rng, cells) = (Rng::with_seed(seed), shape.machines / shape.cell);
         let machine = |number: usize| {
-            let (cell, place) = (number / CELL, number % CELL);
-            let cores = if place < 5 && cell % 5 != 4 { most_cores } else { 1.0 };
+            let (cell, place) = (number / shape.cell, number % shape.cell);
+            let cores = shape.cores[usize::from(place >= 5 || cell % 5 == 4)];
             let mut seen = server(&format!("{number}:1"), cores, &[]);
             seen.key = ServerKey::new(cell as u16, &seen.address);
             let report = std::sync::Arc::make_mut(&mut seen.report);
             report.rack = Some(format!("r{}", place % RACKS));
             report.leads.extend((place == 0).then_some(cell as u16));
-            let (speed, others) = (0.8 + 0.4 * rng.f32(), cores * (0.1 + 0.15 * rng.f32()));
+            report.votes = place < 3;
+            let speed = if shape.is_noisy { 0.65 + 0.65 * rng.f32() } else { 0.8 + 0.4 * rng.f32() };
             Machine {
                 cores,
                 speed,
-                others,
+                stolen: 0.0,
+                easy_seconds: 0,
+                others: cores * (0.1 + 0.15 * rng.f32()),
                 is_up: true,
                 assessor: Assessor::default(),
                 databases: Vec::new(),
@@ -107,15 +122,16 @@ impl Fleet {
                 seen,
             }
         };
-        let machines = Vec::from_iter((0..count).map(machine));
+        let machines = Vec::from_iter((0..shape.machines).map(machine));
         let weights = Vec::from_iter((1..=DATABASES).map(|rank| (rank as f32).powf(-0.9)));
         let scale = RATE / weights.iter().sum::<f32>();
-        let rates = weights.repeat(count / 1000).iter().map(|weight| weight * scale).collect();
-        let plans = (0..count / CELL).map(|_| Plan::default()).collect();
+        let rates = weights.repeat(shape.machines.div_ceil(1000)).iter().map(|it| it * scale).collect();
+        let plans = (0..cells).map(|_| Plan::default()).collect();
+        let teams = (shape.cores[0] == shape.cores[1]).then(BTreeMap::new);
         let mut fleet =
-            Self { rng, now: 0, machines, rates, plans, moves: Vec::new(), loans: 0, teams: None };
+            Self { shape, rng, now: 0, machines, rates, plans, moves: Vec::new(), loans: 0, teams };
         for id in 0..fleet.rates.len() as u64 {
-            let group = fleet.rng.u16(..(count / CELL) as u16);
+            let group = fleet.rng.u16(..cells as u16);
             let demand = Demand { id: DatabaseId(id), group, ..demand(0.0) };
             let pool = fleet.pool(group);
             let owner = number_of(choice::owner_for(demand.id, 0.0, pool.iter()).unwrap());
@@ -126,7 +142,7 @@ impl Fleet {
     }
 
     fn pool(&self, cell: u16) -> Vec<Server> {
-        let machines = &self.machines[usize::from(cell) * CELL..][..CELL];
+        let machines = &self.machines[usize::from(cell) * self.shape.cell..][..self.shape.cell];
         machines.iter().filter(|it| it.is_up).map(|it| it.seen.clone()).collect()
     }
 
@@ -139,7 +155,9 @@ impl Fleet {
         for number in 0..self.machines.len() {
             let is_due = |it: &mut Database| it.departure.is_some_and(|(at, _)| at <= self.now);
             for database in Vec::from_iter(self.machines[number].databases.extract_if(.., is_due)) {
-                self.arrive(database.departure.unwrap().1, database.demand);
+                let (to, demand) = (database.departure.unwrap().1, database.demand);
+                let has_strained = self.machines[to].seen.report.headroom.map(|it| it.supply);
+                self.arrive(to, Demand { has_strained, ..demand });
             }
             self.appoint_standbys(number);
             self.appoint_relays(number);
@@ -157,42 +175,52 @@ impl Fleet {
         };
         let offered: f32 =
             machine.databases.iter().map(rate).chain(machine.relayed.iter().map(|it| it.1)).sum();
-        let slowness = (0.9 + 0.2 * self.rng.f32()) / machine.speed;
+        if self.shape.is_noisy && machine.stolen <= MOST_STOLEN && self.rng.u8(..15) == 0 {
+            machine.stolen = MOST_STOLEN * self.rng.f32().powi(2);
+        }
+        let (slowness, kept) = ((0.9 + 0.2 * self.rng.f32()) / machine.speed, 1.0 - machine.stolen);
         let owning = machine.databases.iter().map(|it| rate(it) * cost(it));
         let wanted = slowness * owning.chain(machine.relayed.iter().map(|it| it.2)).sum::<f32>();
-        let supply = machine.cores - machine.others;
-        let (used, busy) = (wanted.min(supply), (wanted / supply).min(1.0));
-        let running = used / machine.cores;
+        let trunks = machine.databases.iter().filter(|it| self.shape.is_noisy && cost(it) == CHARGED[1]);
+        let unseen = slowness * UNSEEN * trunks.map(|it| rate(it) * cost(it)).sum::<f32>();
+        let supply = machine.cores * kept - machine.others;
+        let busy = (wanted + unseen) / supply;
+        let (used, worked) = (wanted / busy.max(1.0), machine.others + busy.min(1.0) * supply);
         let usage = Usage {
             cores: machine.cores,
             used,
-            idle: supply - used,
-            running,
-            waiting: busy - running,
+            idle: machine.cores - worked / kept,
+            running: used / machine.cores,
+            waiting: (busy.min(1.0) - used / machine.cores / kept).max(0.0) * busy.min(1.0),
             ..Usage::IDLE
         };
-        let headroom = machine.assessor.assess(usage, used, 0.0, false);
+        let usage = usage.slowed(worked, worked / kept - worked, 0.0);
+        let headroom = machine.assessor.assess(usage, usage.used, 0.0, false);
+        machine.easy_seconds =
+            if machine.assessor.is_at_ease() { machine.easy_seconds.saturating_add(1) } else { 0 };
+        let measured = slowness * usage.used / wanted.max(f32::EPSILON);
         for database in &mut machine.databases {
-            let served = rate(database) * used / wanted;
-            let cores = served * cost(database) * slowness;
-            database.demand.cores = smooth(&mut database.cores, cores);
-            database.demand.commits = served / 4.0;
-            database.demand.stay += 1;
+            let (served, cores) =
+                (rate(database) / busy.max(1.0), rate(database) * cost(database) * measured);
+            let demand = &mut database.demand;
+            demand.cores = smooth(&mut database.cores, cores);
+            (demand.requests, demand.commits) = (2.0 * served, served / 4.0);
+            demand.stay += 1;
+            demand.has_strained.take_if(|_| demand.stay >= 20 && machine.easy_seconds >= 20);
         }
         let report = std::sync::Arc::make_mut(&mut machine.seen.report);
         let has_news = headroom.strain > Strain::Calm || report.headroom.unwrap().strain > Strain::Calm;
         if has_news || (self.now as usize + number).is_multiple_of(3) {
             machine.databases.sort_by(|one, other| other.demand.cores.total_cmp(&one.demand.cores));
-            report.headroom = Some(headroom);
-            let relayed =
-                |&(id, _, cores): &_| Relayed { id, cores: cores * slowness * used / wanted, traffic: 0.0 };
+            (report.headroom, report.stolen) = (Some(headroom), machine.assessor.stolen());
+            let relayed = |&(id, _, cores): &_| Relayed { id, cores: cores * measured, traffic: 0.0 };
             report.relayed = machine.relayed.iter().map(relayed).collect();
             let owning = machine.databases.iter().map(|it| it.demand.cores);
             report.load = owning.chain(report.relayed.iter().map(|it| it.cores)).sum();
             report.databases = machine.databases.iter().take(32).map(|it| it.demand.clone()).collect();
             machine.seen.count = machine.databases.len() as u64;
         }
-        if wanted > supply { offered } else { 0.0 }
+        if busy > 1.0 { offered } else { 0.0 }
     }
 
     fn plan(&mut self, cell: u16) {
@@ -212,13 +240,17 @@ impl Fleet {
             if let Task::Move(reason) = task {
                 database.demand.moving_to = Some(other.key);
                 database.departure = Some((self.now + MOVE_SECONDS, number_of(other)));
-                self.moves.push((self.now, reason));
+                self.moves.push((self.now, reason, database.demand.id));
                 self.loans += usize::from(other.key.home != database.demand.group);
             }
         }
     }
 
     fn arrive(&mut self, number: usize, demand: Demand) {
+        self.teams
+            .iter_mut()
+            .filter_map(|it| it.get_mut(&demand.id))
+            .for_each(|it| it.sizer = Sizer::default());
         let demand = Demand { stay: 0, standby: None, moving_to: None, ..demand };
         let number = match self.machines[number].is_up {
             true => number,
@@ -267,39 +299,44 @@ impl Fleet {
         let Machine { databases, seen: owner, .. } = &self.machines[number];
         for Database { demand, .. } in databases {
             if !teams.contains_key(&demand.id)
-                && !relaying::is_candidate((demand.requests, demand.cores), 0.0)
+                && !relaying::is_candidate((demand.requests, demand.cores), owner.cores())
             {
                 continue;
             }
-            let Team { sizer, relays } = teams.entry(demand.id).or_default();
+            let Team { sizer, relays, wanted, lenders, dropped } = teams.entry(demand.id).or_default();
             relays.retain(|(relay, _)| *relay != number);
-            let mut pools =
-                BTreeSet::from([demand.group, owner.key.home, self.rng.u16(..self.plans.len() as u16)]);
-            pools.extend(relays.iter().map(|(relay, _)| (relay / CELL) as u16));
+            if relays.len() >= *wanted && !sizer.is_seeking() {
+                lenders.clear();
+            } else if lenders.is_empty() || self.now.is_multiple_of(5) {
+                *lenders = self.rng.choose_multiple(0..self.plans.len() as u16, 3);
+            }
+            let mut pools = BTreeSet::from([demand.group, owner.key.home]);
+            pools.extend(
+                relays.iter().map(|(relay, _)| (relay / self.shape.cell) as u16).chain(lenders.clone()),
+            );
             let servers = Vec::from_iter(pools.into_iter().flat_map(|it| self.pool(it)));
-            let field = Field { demand, owner, servers: &servers, avoided: &[] };
+            let field = Field { demand, owner, servers: &servers, failed: &[], dropped: &dropped.clone() };
             let addresses = |relays: &[(usize, u32)]| {
                 Vec::from_iter(relays.iter().map(|(relay, _)| self.machines[*relay].seen.address.clone()))
             };
             let remove = |relays: &mut Vec<(usize, u32)>, address: &str| {
                 relays.retain(|(relay, _)| self.machines[*relay].seen.address != address)
             };
-            let (count, is_warming) = (relays.len(), relays.iter().any(|(_, since)| *since > self.now));
-            let wanted = match sizer.next(
-                Duration::from_secs(self.now.into()),
-                &field,
-                &addresses(relays),
-                is_warming,
-            ) {
-                Some(Change::Resize(wanted)) => wanted,
-                Some(Change::Replace(address)) => (remove(relays, &address), count).1,
-                None => count,
-            };
-            for _ in relays.len()..wanted {
+            let is_warming = relays.iter().any(|(_, since)| *since > self.now);
+            match sizer.next(Duration::from_secs(self.now.into()), &field, &addresses(relays), is_warming) {
+                Some(Change::Resize(count)) => *wanted = count,
+                Some(Change::Drop(address)) => {
+                    remove(relays, &address);
+                    *wanted = relays.len();
+                    dropped.push(address);
+                }
+                None => {}
+            }
+            for _ in relays.len()..*wanted {
                 let best = field.best_to_add(&addresses(relays)).filter(|it| field.can_bear(it));
                 relays.extend(best.map(|it| (number_of(it), self.now + WARM_UP_SECONDS)));
             }
-            for _ in wanted..count {
+            for _ in *wanted..relays.len() {
                 let all = addresses(relays);
                 remove(relays, field.best_to_remove(&all).unwrap());
             }
@@ -329,7 +366,7 @@ impl Fleet {
     fn lose_rack(&mut self) -> (usize, usize) {
         let mut orphans = Vec::new();
         for (number, machine) in
-            self.machines.iter_mut().enumerate().filter(|(number, _)| number % CELL % RACKS == 1)
+            self.machines.iter_mut().enumerate().filter(|(number, _)| number % self.shape.cell % RACKS == 1)
         {
             machine.is_up = false;
             orphans.extend(machine.databases.drain(..).map(|it| (number, it.demand)));
@@ -351,8 +388,8 @@ impl Fleet {
         let (urgent, others): (Vec<_>, Vec<_>) = self
             .moves
             .iter()
-            .filter(|(at, _)| *at > began)
-            .map(|(_, reason)| *reason)
+            .filter(|(at, ..)| *at > began)
+            .map(|(_, reason, _)| *reason)
             .partition(|it| it.is_urgent());
         let commits = |it: &Machine| it.databases.iter().map(|it| it.demand.commits).sum();
         println!(
@@ -373,7 +410,7 @@ impl Fleet {
 }
 
 fn keeps_up_with_hot_spots(machines: usize, seed: u64, spells: &[&str]) {
-    let mut fleet = Fleet::new(machines, seed);
+    let mut fleet = Fleet::new(Shape { machines, ..MIXED }, seed);
     for spell in spells {
         match *spell {
             "hot spots move" => fleet.move_hot_spots(),
@@ -412,14 +449,14 @@ fn ten_thousand_machines_do_so_as_quickly() {
 
 #[test]
 fn without_planners_machines_stay_behind() {
-    let mut fleet = Fleet { plans: Vec::new(), ..Fleet::new(1000, 0) };
+    let mut fleet = Fleet { plans: Vec::new(), ..Fleet::new(MIXED, 0) };
     assert_eq!(fleet.run_spell("no planner"), (SPELL as usize, 0));
 }
 
 #[test]
 fn small_machines_keep_up_by_relays_and_give_them_back() {
     for seed in 0..2 {
-        let mut fleet = Fleet::small(1000, seed);
+        let mut fleet = Fleet::new(SMALL, seed);
         let keeps_up = |fleet: &mut Fleet, spell, within| {
             let (last_stuck, _) = fleet.run_spell(spell);
             assert!(last_stuck <= within, "machines were behind until second {last_stuck}");
@@ -432,7 +469,8 @@ fn small_machines_keep_up_by_relays_and_give_them_back() {
         let leaders = fleet.machines.iter().filter(|it| !it.seen.report.leads.is_empty());
         assert!(leaders.flat_map(|it| &it.databases).all(|it| it.demand.cores < 0.3));
         for (id, team) in fleet.teams.iter().flatten().filter(|(_, team)| !team.relays.is_empty()) {
-            let racks = BTreeSet::from_iter(team.relays.iter().map(|(number, _)| number % CELL % RACKS));
+            let racks =
+                BTreeSet::from_iter(team.relays.iter().map(|(number, _)| number % SMALL.cell % RACKS));
             assert!(racks.len() >= 2 && fleet.rates[id.0 as usize] > 300.0, "{id} has {:?}", team.relays);
         }
         fleet.lose_rack();
@@ -444,6 +482,84 @@ fn small_machines_keep_up_by_relays_and_give_them_back() {
             (0..6).for_each(|_| keeps_up(&mut fleet, "night", 0));
             assert_eq!(fleet.relays().count(), 0);
         }
+    }
+}
+
+/// On real machines like these, the busiest database once moved ten times in eight minutes, and had 15 relays.
+#[test]
+fn the_busiest_database_settles_on_noisy_machines_and_stays_put() {
+    for seed in 0..8 {
+        let mut fleet = Fleet::new(Shape { machines: 36, ..NOISY }, seed);
+        fleet.rates[1..].fill(1.0);
+        let (mut stuck, mut most) = (Vec::new(), 0);
+        for _ in 0..480 {
+            stuck.push(fleet.step() > 0.5);
+            most = most.max(fleet.relays().count());
+        }
+        let moves =
+            Vec::from_iter(fleet.moves.iter().filter(|it| it.2 == DatabaseId(0)).map(|it| (it.0, it.1)));
+        let (settled, all) = (stuck.iter().position(|it| !it), stuck.iter().filter(|it| **it).count());
+        println!(
+            "seed {seed}: kept up after {settled:?} s, behind for {all} s; {most} relays at most; {moves:?}"
+        );
+        assert!(settled.is_some_and(|it| it <= 20) && most <= 9);
+        // It leaves only a machine that is too slow for it.
+        assert!(
+            moves.len() <= 2 && moves.iter().all(|(at, reason)| *at <= 10 || *reason == Reason::Outgrown)
+        );
+        assert!(all <= 90);
+    }
+}
+
+#[test]
+fn a_load_that_arrives_at_once_settles_in_small_cells_of_noisy_machines() {
+    for shape in [NOISY, Shape { cell: 10, ..SMALL }] {
+        let mut fleet = Fleet::new(shape, 0);
+        let stuck = Vec::from_iter((0..300).map(|_| fleet.step()));
+        let mean = |seconds: &[f32]| 100.0 * seconds.iter().sum::<f32>() / seconds.len() as f32;
+        let late = Vec::from_iter(fleet.moves.iter().filter(|(at, _, id)| *at > 40 && id.0 < 20));
+        let teams = Vec::from_iter(fleet.teams.iter().flatten().filter(|(_, it)| !it.relays.is_empty()));
+        println!(
+            "{} cores: {:.1?}% stuck in each 5 s, and {:.2}% after 40 s; {} moves, the busiest's late ones {late:?}; relays {:?}",
+            shape.cores[0],
+            Vec::from_iter(stuck[..40].chunks(5).map(mean)),
+            mean(&stuck[40..]),
+            fleet.moves.len(),
+            Vec::from_iter(teams.iter().map(|(id, it)| (id.0, it.relays.len()))),
+        );
+        assert!(mean(&stuck[40..]) < 1.0 && late.len() <= 4);
+        let owner =
+            fleet.machines.iter().find(|it| it.databases.iter().any(|it| it.demand.id.0 == 0)).unwrap();
+        let others: f32 =
+            owner.databases.iter().filter(|it| it.demand.id.0 > 0).map(|it| it.demand.cores).sum();
+        assert!(!owner.seen.report.votes && others < 0.05 * owner.cores, "{others} cores");
+        assert!(fleet.relays().all(|it| !it.seen.report.votes));
+    }
+}
+
+/// On real machines, a fifth lost about half of their time for minutes on end.
+#[test]
+fn databases_leave_machines_with_busy_hosts_unless_all_have_such() {
+    let mut fleet = Fleet::new(NOISY, 1);
+    (0..60).for_each(|_| _ = fleet.step());
+    for (spell, one_in) in [(0, 5), (1, 5), (0, 1)] {
+        let is_robbed = |number: usize| number % one_in == spell;
+        for (number, machine) in fleet.machines.iter_mut().enumerate() {
+            machine.stolen = if is_robbed(number) { 0.5 + 0.1 * fleet.rng.f32() } else { 0.1 };
+        }
+        let (began, mut parts) = (fleet.now, Vec::new());
+        for _ in 0..60 {
+            fleet.step();
+            let robbed = fleet.machines.iter().enumerate().filter(|(number, _)| is_robbed(*number));
+            let owned =
+                robbed.flat_map(|(_, it)| &it.databases).map(|it| fleet.rates[it.demand.id.0 as usize]);
+            parts.push(100.0 * owned.sum::<f32>() / RATE);
+        }
+        let moves = Vec::from_iter(fleet.moves.iter().filter(|it| it.0 > began && it.1 == Reason::BusyHost));
+        let (each_10_s, last) =
+            (Vec::from_iter(parts.iter().step_by(10)), moves.last().map(|it| it.0 - began));
+        println!("one in {one_in}: {each_10_s:.1?}% there; {} moves, the last after {last:?} s", moves.len());
+        assert!(if one_in == 1 { last < Some(30) } else { parts[40] < 1.0 });
     }
 }
 

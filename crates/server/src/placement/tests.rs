@@ -106,7 +106,7 @@ fn a_database_that_takes_much_of_its_machine_goes_to_a_roomier_one_before_that_i
     assert_eq!(steps(&[server("a", 1.0, &[0.3, 0.1]), voter.clone(), free.clone()]), ["30 to free: Growing"]);
     assert_eq!(steps(&[server("a", 1.0, &[0.3]).with_each(|it| it.requests = 20.0), voter.clone()]), NONE);
     assert_eq!(steps(&[large("a", 2.7, &[1.5]), voter]), NONE);
-    assert_eq!(steps(&[large("a", 2.7, &[1.5]), free]), ["150 to free: Growing"]);
+    assert_eq!(steps(&[large("a", 2.7, &[1.5]), free]), NONE, "an idle machine only looks larger");
 
     let leads = |supply| large("a", supply, &[0.5]).with(|it| it.leads.push(0));
     assert_eq!([2.5, 1.8].map(|supply| steps(&[leads(supply), large("b", 3.6, &[])]).len()), [0, 1]);
@@ -129,9 +129,98 @@ fn growing_databases_are_kept_apart_even_if_that_takes_another_cells_machine() {
 
 #[test]
 fn the_busiest_database_leaves_an_etcd_follower_for_a_machine_without_one() {
-    let beside = |other| steps(&[server("x", 3.1, &[1.5]), server("y", other, &[])]);
-    assert_eq!(beside(3.7), ["150 to y: Growing"]);
-    assert!(beside(3.2).is_empty());
+    let voter = server("x", 3.1, &[1.5]).with(|it| it.votes = true);
+    let beside = |votes| steps(&[voter.clone(), server("y", 3.7, &[]).with(|it| it.votes = votes)]);
+    assert_eq!(beside(false), ["150 to y: Growing"]);
+    assert!(beside(true).is_empty());
+}
+
+/// A server that spends so many cores as a relay of a database.
+fn relay(address: &str, database: u64, cores: f32) -> Server {
+    let relayed = vec![Relayed { id: DatabaseId(database), cores, traffic: 0.0 }];
+    server(address, 1.0, &[]).with(|it| (it.load, it.relayed) = (cores, relayed))
+}
+
+#[test]
+fn a_database_with_relays_has_its_machine_to_itself_and_tries_one_other_if_that_stays_full() {
+    let pool = |owner| [owner, relay("r", 50, 0.3), server("b", 1.0, &[])];
+    assert_eq!(steps(&pool(server("a", 1.0, &[0.5, 0.1]))), ["10 to b: MakingRoom"]);
+    assert_eq!(steps(&pool(server("a", 2.0, &[0.5, 0.1]))), NONE);
+
+    for (has_strained, moves) in [(None, 1), (Some(1.0), 0)] {
+        let (mut plan, full) =
+            (Plan::default(), pool(server("a", 0.5, &[0.5]).with_each(|it| it.has_strained = has_strained)));
+        assert_eq!(
+            [0, 10, 20].map(|now| plan.next_steps(Duration::from_secs(now), 0, &full).len()),
+            [0, 0, moves]
+        );
+    }
+}
+
+/// The first change to the relays of an owner's busiest database, and after how many seconds it comes.
+fn first_change(owner: &Server, servers: &[Server], relays: &[&str]) -> Option<(u64, relaying::Change)> {
+    let field =
+        relaying::Field { demand: &owner.report.databases[0], owner, servers, failed: &[], dropped: &[] };
+    let (mut sizer, relays) =
+        (relaying::Sizer::default(), Vec::from_iter(relays.iter().map(|it| it.to_string())));
+    (0..100).find_map(|now| Some((now, sizer.next(Duration::from_secs(now), &field, &relays, false)?)))
+}
+
+#[test]
+fn a_database_that_a_large_machine_can_carry_gets_no_relays() {
+    use relaying::Change::Resize;
+    let on = |cores, supply, load| {
+        let owner = server("a", supply, &[load]).with(|it| it.headroom.as_mut().unwrap().cores = cores);
+        first_change(&owner, &[], &[])
+    };
+    assert_eq!([on(32.0, 31.0, 20.0), on(32.0, 6.0, 6.0), on(4.0, 3.8, 2.5)], [None, None, None]);
+    assert_eq!([on(2.0, 1.8, 1.0), on(32.0, 31.0, 26.0)], [Some((3, Resize(2))), Some((3, Resize(2)))]);
+    let may_move = first_change(&server("a", 1.0, &[0.6]), &[server("large", 4.0, &[])], &[]);
+    assert_eq!(may_move, Some((12, Resize(2))));
+}
+
+#[test]
+fn a_server_on_its_owners_cores_is_no_use_as_a_relay() {
+    let on = |address, cores| server(address, 1.0, &[]).with(|it| it.core_set = Some(cores));
+    let owner = on("127.0.0.1:1", 1);
+    let field =
+        relaying::Field { demand: &demand(0.6), owner: &owner, servers: &[], failed: &[], dropped: &[] };
+    let all = [on("127.0.0.1:2", 1), on("127.0.0.2:1", 1), on("127.0.0.1:2", 2), on("10.0.0.1:1", 1)];
+    assert_eq!(all.map(|it| field.can_bear(&it)), [false, false, true, true]);
+}
+
+#[test]
+fn one_full_relay_gets_a_substitute_and_does_not_double_the_rest() {
+    let servers = [
+        relay("x", 50, 0.35),
+        relay("y", 50, 0.4),
+        relay("slow", 50, 1.0).under(Strain::Saturated),
+        server("z", 1.0, &[]),
+    ];
+    let change = first_change(&server("a", 1.0, &[0.5]), &servers, &["x", "y", "slow"]);
+    assert_eq!(change, Some((10, relaying::Change::Resize(4))));
+}
+
+#[test]
+fn a_relay_that_has_failed_is_not_replaced_from_its_own_rack() {
+    let servers = [("dead", "r1"), ("beside it", "r1"), ("far", "r2")]
+        .map(|(name, rack)| server(name, 1.0, &[]).in_rack(rack));
+    let (owner, failed) = (server("a", 1.0, &[]).in_rack("r2"), ["dead".into()]);
+    let field = relaying::Field {
+        demand: &demand(0.6),
+        owner: &owner,
+        servers: &servers,
+        failed: &failed,
+        dropped: &[],
+    };
+    assert_eq!(field.best_to_add(&[]).unwrap().address, "far");
+}
+
+#[test]
+fn stolen_time_makes_a_database_dearer_and_its_machine_no_smaller() {
+    let usage = Usage { cores: 2.0, used: 0.9, idle: 0.5, ..Usage::IDLE }.slowed(0.9, 0.6, 0.0);
+    let supply = Assessor::default().assess(usage, usage.used, 0.0, false).supply;
+    assert!((supply - 2.0).abs() < 0.01 && (usage.used - 1.5).abs() < 0.01);
 }
 
 #[test]

@@ -13,9 +13,11 @@ const LEFT_IDLE: f32 = 0.6;
 /// Where moves are under way already, these wait.
 const MOST_UNDER_WAY: usize = 2;
 /// The seconds that a database stays on a server before it is moved for such a reason.
-pub const SHORTEST_STAY: u16 = 30;
+const SHORTEST_STAY: u16 = 30;
 /// The commits a second from which a database is worth a place beside etcd's leader.
 const WRITES_OFTEN: f32 = 100.0;
+/// A machine with no more cores is left to the leader.
+const NEEDED_BY_LEADER: f32 = 2.0;
 /// An owner puts the commits of about so many seconds into one write.
 const GATHERING: f32 = 0.005;
 /// At so many writes a second a group uses most of a core, and fewer owners are worth a move.
@@ -47,11 +49,15 @@ impl Round<'_> {
 
     /// The servers that a database may go to for such a reason.
     fn roomy(&self, demand: &Demand, from: usize) -> impl Iterator<Item = (usize, &Account<'_>)> {
-        let may_leave =
-            demand.assigned.is_none() && demand.stay >= SHORTEST_STAY && self.accounts[from].leaving == 0;
+        let may_leave = demand.assigned.is_none()
+            && demand.stay >= SHORTEST_STAY
+            && self.accounts[from].leaving == 0
+            && !self.is_relayed(demand);
         self.takers(from).filter(move |(_, it)| {
             may_leave
+                && !it.server.has_busy_host()
                 && it.fullness_with(demand, 1.0) <= ROOMY
+                && !it.server.report.relayed.iter().any(|it| it.cores >= NOTABLE)
                 && demand.cores.max(demand.peak)
                     < it.server.cores() * if it.has_notable() { NOTABLE } else { SMALL }
         })
@@ -84,7 +90,9 @@ impl Round<'_> {
 
         let mut place = None;
         if demand.commits >= WRITES_OFTEN && !here.is_beside_leader_of(demand) {
-            place = best(Reason::BesideLeader, &|it| it.is_beside_leader_of(demand) && stays_idle(it));
+            place = best(Reason::BesideLeader, &|it| {
+                it.is_beside_leader_of(demand) && stays_idle(it) && it.server.cores() > NEEDED_BY_LEADER
+            });
         } else if demand.commits >= WRITES_OFTEN / 2.0 && here.is_beside_leader_of(demand) {
             return None;
         }

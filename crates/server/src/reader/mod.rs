@@ -30,9 +30,9 @@ pub use self::lookup::MOST_PAGES as MOST_FOUND;
 use self::pins::Pins;
 pub use self::prefetch::OPENING_BYTES;
 pub use self::writers::GrantedTurn;
-use crate::budget::Budget;
-use crate::caller::{Caller, PeerId};
-use crate::refusal;
+use crate::access::budget::Budget;
+use crate::access::caller::{Caller, PeerId};
+use crate::request::refusal;
 
 /// What a reader can't learn from the versions themselves.
 pub trait Authority: Send + Sync {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use pagefold_history::Pin;
 use pagefold_protocol::Refusal;
 
-use crate::budget::{Budget, Charge};
-use crate::caller::{Caller, PeerId};
+use crate::access::budget::{Budget, Charge};
+use crate::access::caller::{Caller, PeerId};
 
 /// How many seconds a caller's pin lasts without being renewed.
 const LIFETIME: u8 = 30;

@@ -8,9 +8,9 @@ use pagefold_protocol::transaction::{Answer, Changes, Fetched, LockHints, Lookup
 use pagefold_protocol::{At, Refusal};
 
 use super::{Reader, snapshot_of};
-use crate::budget::Budget;
-use crate::caller::Caller;
-use crate::refusal;
+use crate::access::budget::Budget;
+use crate::access::caller::Caller;
+use crate::request::refusal;
 
 /// A client that has missed more pages than this is told to forget all. The list then takes under a megabyte, which is less than the
 /// interior pages that it saves. The busiest database changes as many in most of a minute.

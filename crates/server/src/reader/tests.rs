@@ -40,7 +40,7 @@ impl Authority for AskingTheOwner {
 async fn fill(history: &History, store: &Memory, byte: u8) {
     let (version, page) = (history.head().version.next(), Page::from(vec![byte; 4096]));
     let shape = Shape { page_count: 1, ..Shape::default() };
-    let commit = Commit { version, time: history.stamp(version), shape, ..Commit::default() };
+    let commit = Commit { version, time: history.times().stamp(version), shape, ..Commit::default() };
     let changes = vec![(PageNo::FIRST, Change::Image(Delta::image(&page)))];
     let record = Record { commit, changes, staged: None, author: Default::default() };
     let write = history.log_write(std::slice::from_ref(&record));

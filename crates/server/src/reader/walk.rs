@@ -22,6 +22,7 @@ const MOST_ROWS: usize = 400;
 const MOST_FOLLOWED: usize = 16;
 /// The most pages that are read from the pack store for one request.
 const MOST_LOADS: usize = 4 * MOST_PAGES;
+const MOST_LOADED_AHEAD: usize = 23;
 
 /// A durable version, and the pages of it that have been used so far.
 pub struct Walk<'a> {
@@ -34,6 +35,8 @@ pub struct Walk<'a> {
     /// Whether pages that are used now are to be sent.
     is_collecting: bool,
     work_budget: WorkBudget,
+    /// The same for finding out which other pages are missing.
+    probing_budget: WorkBudget,
     /// The places in `visited` of the pages that the current key has led through.
     path: Vec<usize>,
     /// The neighbours of full leaves that lack a wanted key. SQLite reads them if it adds that key.
@@ -51,6 +54,7 @@ impl<'a> Walk<'a> {
             visited: Vec::new(),
             is_collecting: true,
             work_budget: WorkBudget::TRANSACTION,
+            probing_budget: WorkBudget::TRANSACTION,
             path: Vec::new(),
             neighbours: Vec::new(),
             rows: None,
@@ -66,30 +70,30 @@ impl<'a> Walk<'a> {
     /// Finds the pages that hold the maximum rowids of the tables in which it asks for some kinds of allocation.
     pub async fn visit_counters(&mut self, needs: &Needs, is_meant: fn(AllocationKind) -> bool) {
         for IdRequest { counter, .. } in needs.ids.iter().take(MOST_NEEDS).filter(|it| is_meant(it.kind)) {
-            self.persist(|walk| BTree::table(counter.table).last_rowid(walk).map(drop)).await;
+            self.persist(|walk| BTree::table(counter.table).last_rowid(walk).map(drop), &[]).await;
             if let Some(Sequence { root, name }) = &counter.sequence {
-                self.persist(|walk| SequenceRow::find(*root, name, walk).map(drop)).await;
+                self.persist(|walk| SequenceRow::find(*root, name, walk).map(drop), &[]).await;
             }
         }
     }
 
     pub async fn visit(&mut self, keys: &[Need]) {
-        for need in keys.iter().take(MOST_NEEDS) {
-            self.persist(|walk| walk.cover(need)).await;
+        for (place, need) in keys.iter().enumerate().take(MOST_NEEDS) {
+            self.persist(|walk| walk.cover(need), &keys[place + 1..]).await;
         }
     }
 
     /// The same for a statement's keys. Returns a hash of the rows there, apart from those that only say which id is next.
     pub async fn visit_and_hash(&mut self, needs: &Needs) -> u64 {
         let mut hashes = DefaultHasher::new();
-        for need in needs.keys.iter().take(MOST_NEEDS) {
+        for (place, need) in needs.keys.iter().enumerate().take(MOST_NEEDS) {
             let is_its = |IdRequest { counter, .. }: &IdRequest| {
                 counter.table == need.tree.root
                     || counter.sequence.as_ref().is_some_and(|it| it.root == need.tree.root)
             };
             let is_for_ids = need.lock.is_none() && needs.ids.iter().take(MOST_NEEDS).any(is_its);
             self.rows = (!is_for_ids).then(DefaultHasher::new);
-            self.persist(|walk| walk.cover(need)).await;
+            self.persist(|walk| walk.cover(need), &needs.keys[place + 1..]).await;
             self.rows.take().map(|rows| rows.finish()).hash(&mut hashes);
         }
         hashes.finish()
@@ -115,7 +119,7 @@ impl<'a> Walk<'a> {
         let stale = loop {
             match check_ranges(ranges, self) {
                 Ok(()) => break None,
-                Err(Rejection::Missing(page)) if self.load(page).await => {}
+                Err(Rejection::Missing(page)) if self.load(page, &[]).await => {}
                 Err(Rejection::Aborted(reason)) => break Some(reason),
                 Err(_) => break Some(AbortReason::Unchecked(PageNo::FIRST)),
             }
@@ -207,18 +211,37 @@ impl<'a> Walk<'a> {
     }
 
     /// Does something again for as long as that finds a page missing which can be loaded.
-    async fn persist(&mut self, attempt: impl Fn(&mut Self) -> Result<(), tree::Error>) {
+    async fn persist(&mut self, attempt: impl Fn(&mut Self) -> Result<(), tree::Error>, next: &[Need]) {
         while let Err(tree::Error::Missing(page)) = attempt(self)
-            && self.load(page).await
+            && self.load(page, next).await
         {}
     }
 
-    async fn load(&mut self, page: PageNo) -> bool {
-        if self.loaded.len() == MOST_LOADS {
+    /// Says whether a page could be read. Those that the `next` keys lack are read with it, so that an insert into a table and
+    /// its indexes waits for the disk once.
+    async fn load(&mut self, page: PageNo, next: &[Need]) -> bool {
+        if self.loaded.len() >= MOST_LOADS {
             return false;
         }
-        let stored = Box::pin(self.versions.read(page, self.version)).await;
-        stored.ok().flatten().map(|stored| self.loaded.push((page, stored))).is_some()
+        let (loaded, work_budget) = (
+            std::mem::take(&mut self.loaded),
+            std::mem::replace(&mut self.probing_budget, WorkBudget::TRANSACTION),
+        );
+        let mut probe =
+            Self { loaded, work_budget, is_collecting: false, ..Self::new(self.versions, self.version) };
+        let mut pages = vec![page];
+        for need in next.iter().take(MOST_LOADED_AHEAD) {
+            if let Err(tree::Error::Missing(other)) = probe.cover(need)
+                && !pages.contains(&other)
+            {
+                pages.push(other);
+            }
+        }
+        (self.loaded, self.probing_budget) = (probe.loaded, probe.work_budget);
+        let stored = Box::pin(self.versions.read_many(&pages, self.version)).await.unwrap_or_default();
+        let is_read = matches!(stored.first(), Some(Some(_)));
+        self.loaded.extend(pages.into_iter().zip(stored).filter_map(|(page, stored)| Some((page, stored?))));
+        is_read
     }
 }
 

@@ -10,8 +10,8 @@ use pagefold_protocol::admin::NodeStatus;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 
 const LONGEST_DESTINATION: usize = 200;
 const REMEMBER_FOR: Duration = Duration::from_secs(60);

@@ -14,8 +14,8 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::examine;
-use crate::groups::Groups;
-use crate::refusal;
+use crate::commit_store::groups::Groups;
+use crate::request::refusal;
 
 /// A release asks about each of thousands of ids, and cannot have every checkpoint read for each.
 const REUSED_FOR: Duration = Duration::from_secs(10);

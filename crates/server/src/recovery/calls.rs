@@ -14,20 +14,24 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use pagefold_format::DatabaseId;
+use pagefold_history::Archive;
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::packs::later;
-use crate::contact::host_name;
-use crate::contact::{
-    ASKING, AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, ORIGINAL, Outcome, Question, STRANGER,
-    Secret, bound, read_contacts, secret_key, signature,
-};
-use crate::groups::Group;
+use crate::commit_store::groups::{Group, Groups};
 use crate::node::Node;
-use crate::{members, sole_use};
+use crate::peers::members::Members;
+use crate::provenance::contact::{
+    ASKING, AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, ORIGINAL, Outcome, Question, STRANGER,
+    Secret, bound, host_name, read_contacts, secret_key, signature,
+};
+use crate::provenance::identity::Run;
+use crate::provenance::marks::Marked;
+use crate::recovery::Suspensions;
+use crate::{peers::members, provenance::sole_use};
 
 const TO_ANSWER: Duration = Duration::from_secs(12);
 const TO_LEAVE: Duration = Duration::from_secs(1);
@@ -96,9 +100,35 @@ async fn those_reporting(group: &Group, addresses: BTreeSet<String>) -> BTreeSet
     &addresses - &silent
 }
 
-impl Node {
+/// This server's contact, and the calls to and from other clusters.
+#[derive(Clone, Copy)]
+pub struct Contacts<'a> {
+    address: &'a String,
+    archive: &'a Arc<Archive>,
+    calls: &'a Calls,
+    groups: &'a Arc<Groups>,
+    marked: &'a Arc<OnceLock<Arc<Marked>>>,
+    members: &'a Arc<Members>,
+    run: &'a Run,
+    suspensions: Suspensions<'a>,
+}
+
+impl<'a> Contacts<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        Self {
+            address: &node.address,
+            archive: &node.archive,
+            calls: &node.calls,
+            groups: &node.groups,
+            marked: &node.marked,
+            members: &node.members,
+            run: &node.run,
+            suspensions: Suspensions::of(node),
+        }
+    }
+
     /// Keeps this server's contact in the pack store until it is cancelled.
-    pub async fn keep_contact(&self) {
+    pub async fn keep_contact(self) {
         loop {
             let stored = self.store_contact().await;
             sleep(if stored.is_ok() { RENEW_EVERY } else { RETRY_EVERY }).await;
@@ -106,7 +136,7 @@ impl Node {
     }
 
     /// Stores it, unless it is there, in place of any that an earlier server in the same place has left.
-    pub async fn store_contact(&self) -> Result<(), Refusal> {
+    pub async fn store_contact(self) -> Result<(), Refusal> {
         let has_tls = self.members.security.get().is_some_and(|it| it.identity.is_some());
         let contact = Contact::new(self.address.clone(), self.secret().await?, self.run.number(), has_tls);
         if let Ok(sign) = contact.show_life() {
@@ -128,13 +158,13 @@ impl Node {
     }
 
     /// For a server that has stopped serving, so that no recovery need wonder about it.
-    pub async fn remove_contact(&self) {
+    pub async fn remove_contact(self) {
         let Some(name) = self.calls.stored.lock().take() else { return };
         _ = timeout(TO_LEAVE, self.archive.pack_store().delete(&name)).await;
     }
 
     /// The cluster's secret. If the first group has lost it, the servers that still run put it back.
-    async fn secret(&self) -> Result<Secret, Refusal> {
+    async fn secret(self) -> Result<Secret, Refusal> {
         let first = self.groups.first();
         let key = secret_key(&first);
         loop {
@@ -154,7 +184,7 @@ impl Node {
 
     /// Tells the other clusters on this pack store that `ids` are fenced. Returns the addresses of the servers that may
     /// be running, of each cluster that could not be told.
-    pub(super) async fn call_others(&self, ids: &[DatabaseId]) -> Result<Vec<String>, Refusal> {
+    pub(super) async fn call_others(self, ids: &[DatabaseId]) -> Result<Vec<String>, Refusal> {
         let (others, mut clusters) = (self.other_contacts().await?, BTreeMap::<_, Vec<_>>::new());
         others.iter().for_each(|(_, contact)| clusters.entry(contact.secret).or_default().push(contact));
         let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -165,7 +195,7 @@ impl Node {
     }
 
     /// Deletes the other clusters' contacts. Any server that is running after all puts its own back.
-    pub(super) async fn forget_others(&self) -> Result<(), Refusal> {
+    pub(super) async fn forget_others(self) -> Result<(), Refusal> {
         for (name, _) in self.other_contacts().await? {
             self.archive.pack_store().delete(&name).await.map_err(later)?;
         }
@@ -174,18 +204,18 @@ impl Node {
 
     /// The contacts of all servers but this cluster's. A copy of a commit store has the original's secret, so a server
     /// with the same secret is this cluster's only if it goes on reporting here.
-    async fn other_contacts(&self) -> Result<Vec<(String, Contact)>, Refusal> {
+    async fn other_contacts(self) -> Result<Vec<(String, Contact)>, Refusal> {
         let (own, host) = (self.secret().await?, host_name());
         let mut contacts = read_contacts(self.archive.pack_store(), FOLDER).await.map_err(later)?;
         let find_peers = async |group: Arc<Group>| {
             let folder = Contact::folder(group.number);
             let in_pool = contacts.iter().filter(|(name, it)| it.secret == own && name.starts_with(&folder));
-            let addresses = in_pool.map(|(_, it)| it.address.clone()).filter(|it| *it != self.address);
+            let addresses = in_pool.map(|(_, it)| it.address.clone()).filter(|it| *it != *self.address);
             those_reporting(&group, addresses.collect()).await
         };
         let peers = join_all(self.groups.all().into_iter().map(|it| find_peers(it).boxed())).await;
         // Lone servers on two machines may have the same address.
-        let is_member = |contact: &Contact| match contact.address == self.address {
+        let is_member = |contact: &Contact| match contact.address == *self.address {
             true => contact.host == host,
             false => peers.iter().any(|pool| pool.contains(&contact.address)),
         };
@@ -194,7 +224,7 @@ impl Node {
     }
 
     /// Only the very run that left the contact answers, since a copy may listen where that once did.
-    async fn take_question(&self, numbers: &[u64]) -> &'static [u8] {
+    async fn take_question(self, numbers: &[u64]) -> &'static [u8] {
         let question = Question { position: numbers[0], nonce: numbers[1] };
         let mark = self.marked.get().and_then(|marked| marked.home_mark());
         if mark.is_none_or(|mark| question.to_numbers(self.run.number(), &mark) != numbers) {
@@ -209,7 +239,7 @@ impl Node {
 
     /// Reads a call from its first byte on, does what it says, and returns the answer. One over TLS has a `binding`.
     pub async fn take_call(
-        &self,
+        self,
         socket: &mut (impl AsyncRead + Unpin),
         binding: Option<[u8; 32]>,
     ) -> io::Result<Vec<u8>> {
@@ -232,8 +262,8 @@ impl Node {
         Ok([signature(&secret, proof.into(), word).as_bytes(), word].concat())
     }
 
-    async fn take_fences(&self, ids: Vec<u64>) -> &'static [u8] {
-        match self.suspend(ids.into_iter().map(DatabaseId).collect()).await {
+    async fn take_fences(self, ids: Vec<u64>) -> &'static [u8] {
+        match self.suspensions.suspend(ids.into_iter().map(DatabaseId).collect()).await {
             Ok(()) => DONE,
             Err(refusal) => {
                 tracing::warn!(%refusal, "could not suspend the databases that another cluster is recovering");

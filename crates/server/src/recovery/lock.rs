@@ -13,7 +13,7 @@ use pagefold_protocol::recovery::LOCK_TERM;
 use pagefold_store::PackStore;
 
 use super::packs::later;
-use crate::groups::Groups;
+use crate::commit_store::groups::Groups;
 
 const FOLDER: &str = "recovering";
 const HELD: &str = ".held";

@@ -11,6 +11,7 @@ mod untold;
 mod watch;
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use pagefold_access::Grant;
@@ -22,17 +23,24 @@ use pagefold_protocol::{Name, Refusal};
 
 pub use self::backups::Backups;
 pub use self::borrowers::Borrowers;
-pub use self::calls::Calls;
+pub use self::calls::{Calls, Contacts};
 use self::lock::Lock;
 #[cfg(test)]
 pub use self::suspensions::Suspension;
-pub use self::watch::{Watermarks, fold_for, keep_listening, superseded};
-pub use self::watch::{announce, end_of_watermarks};
-use crate::groups::{Group, Groups};
-use crate::keys::{Key, Swap};
+pub use self::suspensions::Suspensions;
+pub use self::watch::{Watermarks, announce, end_of_watermarks, fold_for, keep_listening, superseded};
+use crate::admin::actions::Actions;
+use crate::clocks::trusted_clock::Clocks;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::{Key, Swap};
+use crate::naming::catalog::Catalog;
 use crate::node::Node;
-use crate::ownership::{OwnershipRecord, OwnershipState};
-use crate::{actions, refusal};
+use crate::ownership::owner_table::OwnerTable;
+use crate::ownership::{OwnershipRecord, OwnershipState, Quarantine};
+use crate::provenance::marks::Marked;
+use crate::provenance::seeding::Seeder;
+use crate::region::{KeptTies, Region, RegionRequests};
+use crate::{admin::actions, request::refusal};
 
 /// The id under which a lost one comes back.
 fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
@@ -57,8 +65,44 @@ pub async fn examine(groups: &Groups, archive: &Archive, database: DatabaseId) -
     })
 }
 
-impl Node {
-    pub async fn answer_for_recovery(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
+/// Answers `pagefold backup` and `pagefold recover`.
+#[derive(Clone, Copy)]
+pub struct Recoveries<'a> {
+    actions: &'a Actions,
+    archive: &'a Arc<Archive>,
+    backups: &'a Backups,
+    borrowers: &'a Borrowers,
+    catalog: &'a Arc<Catalog>,
+    clocks: &'a Clocks,
+    groups: &'a Arc<Groups>,
+    marked: &'a Arc<OnceLock<Arc<Marked>>>,
+    owners: &'a Arc<OwnerTable>,
+    quarantine: &'a Quarantine,
+    region: &'a Arc<Region>,
+    seeder: &'a Seeder,
+    node: &'a Node,
+}
+
+impl<'a> Recoveries<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        Self {
+            actions: &node.actions,
+            archive: &node.archive,
+            backups: &node.backups,
+            borrowers: &node.borrowers,
+            catalog: &node.catalog,
+            clocks: &node.clocks,
+            groups: &node.groups,
+            marked: &node.marked,
+            owners: &node.owners,
+            quarantine: &node.quarantine,
+            region: &node.region,
+            seeder: &node.seeder,
+            node,
+        }
+    }
+
+    pub async fn answer_for_recovery(self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
         let store = self.archive.pack_store();
         match request {
             Request::Inventory { after } => {
@@ -78,10 +122,10 @@ impl Node {
             }
             Request::ReadPack { name, range } => return packs::read(store, &name, range).await,
             Request::Examine(database) => {
-                return examine(&self.groups, &self.archive, database).await.map(Answer::Condition);
+                return examine(self.groups, self.archive, database).await.map(Answer::Condition);
             }
             Request::Reserve { name, created, lost } => {
-                self.admit_recovery(lost).await?;
+                RegionRequests::of(self.node).admit_recovery(lost).await?;
                 let lost = Listing { name, id: lost, group: self.groups.number_of(lost), created };
                 return self.reserve_successor(lost).await.map(Answer::Reserved);
             }
@@ -114,13 +158,13 @@ impl Node {
             }
             Request::Lock => self.lock_for_recovery(0).await?,
             Request::LockFor(run) => self.lock_for_recovery(run).await?,
-            Request::Unlock => Lock::of(&self.groups, store, 0).await?.release().await?,
+            Request::Unlock => Lock::of(self.groups, store, 0).await?.release().await?,
             Request::UnlockFor(run) => {
-                Lock::of(&self.groups, store, run).await?.release().await?;
-                self.recover_ties_without_databases().await?;
+                Lock::of(self.groups, store, run).await?.release().await?;
+                KeptTies::of(self.node).recover_ties_without_databases().await?;
             }
             Request::KeepName(lost) => {
-                self.admit_recovery(lost.id).await?;
+                RegionRequests::of(self.node).admit_recovery(lost.id).await?;
                 self.keep_name(lost).await?;
             }
             Request::IsExpected(lost) => return self.is_expected(lost).await.map(Answer::Expected),
@@ -132,8 +176,10 @@ impl Node {
             Request::ReplaceStoreIfCovered(heads) => {
                 self.replace_lost_store(Some(&heads.into_iter().collect())).await?
             }
-            Request::CallOthers(fenced) => return self.call_others(&fenced).await.map(Answer::Unreached),
-            Request::ForgetOthers => self.forget_others().await?,
+            Request::CallOthers(fenced) => {
+                return Contacts::of(self.node).call_others(&fenced).await.map(Answer::Unreached);
+            }
+            Request::ForgetOthers => Contacts::of(self.node).forget_others().await?,
             Request::Expire(database) => self.expire(database).await?,
             Request::Mend { name, part, is_last, content } => {
                 let home = name.strip_prefix("guests/").unwrap_or(&name).split('/').next();
@@ -149,20 +195,20 @@ impl Node {
         Ok(Answer::Done)
     }
 
-    async fn lock_for_recovery(&self, run: u64) -> Result<(), Refusal> {
+    async fn lock_for_recovery(self, run: u64) -> Result<(), Refusal> {
         if let Some(marked) = self.marked.get() {
             marked.confirm_move().await;
         }
-        Lock::of(&self.groups, self.archive.pack_store(), run).await?.take().await
+        Lock::of(self.groups, self.archive.pack_store(), run).await?.take().await
     }
 
     /// Gives a free name to a lost id, as seeding does. Once the id has a successor that is too late, since the database
     /// may have come back and been dropped.
-    pub async fn keep_name(&self, lost: Listing) -> Result<(), Refusal> {
+    pub async fn keep_name(self, lost: Listing) -> Result<(), Refusal> {
         let (first, lost) = (self.groups.first(), Listing { group: self.groups.number_of(lost.id), ..lost });
-        let name = crate::catalog::key(&first, lost.name.as_str());
+        let name = crate::naming::catalog::key(&first, lost.name.as_str());
         if name.get().await?.is_none()
-            && examine(&self.groups, &self.archive, lost.id).await? == Condition::Lost
+            && examine(self.groups, self.archive, lost.id).await? == Condition::Lost
         {
             if self.archive.last_checkpoint(lost.id).await.map_err(refusal::of)?.is_none() {
                 expected(&first, lost.id).set(Some(&())).await?;
@@ -174,7 +220,7 @@ impl Node {
 
     /// Some of the databases that the groups have, and where to go on if there may be more.
     pub async fn inventory(
-        &self,
+        self,
         after: Option<DatabaseId>,
     ) -> Result<(Vec<(Listing, State)>, Option<DatabaseId>), Refusal> {
         self.groups.refresh().await?;
@@ -206,7 +252,7 @@ impl Node {
     }
 
     /// A commit store that has just been lost lists nothing, until the catalog has been given the pack store's names.
-    async fn unless_any_is_lost(&self) -> Result<(), Refusal> {
+    async fn unless_any_is_lost(self) -> Result<(), Refusal> {
         self.seeder.seed_if_due(Locator::start_of(0)).await?;
         let mut names =
             BTreeMap::from_iter(self.catalog.read_all().await?.into_iter().map(|it| (it.id, it.name)));
@@ -220,10 +266,7 @@ impl Node {
         lost.map_or(Ok(()), |name| Err(Refusal::Invalid(format!("{name} is lost; run `pagefold recover`"))))
     }
 
-    async fn replace_lost_store(
-        &self,
-        source: Option<&BTreeMap<DatabaseId, Version>>,
-    ) -> Result<(), Refusal> {
+    async fn replace_lost_store(self, source: Option<&BTreeMap<DatabaseId, Version>>) -> Result<(), Refusal> {
         match self.marked.get() {
             Some(packs) => packs.replace_lost(source).await,
             None => Ok(()),
@@ -232,7 +275,7 @@ impl Node {
 
     /// Ends a lost database whose drop can no longer be undone, as its own cluster would have. Its packs stay until
     /// they are released.
-    async fn expire(&self, database: DatabaseId) -> Result<(), Refusal> {
+    async fn expire(self, database: DatabaseId) -> Result<(), Refusal> {
         let is_over = async || {
             let last = self.archive.last_checkpoint(database).await.map_err(refusal::of)?;
             let dropped = last.filter(|it| it.id == database).and_then(|it| it.dropped());
@@ -249,7 +292,7 @@ impl Node {
     }
 
     /// Fences a lost id. If the pack store says that it is gone for good, no later step would free its name.
-    async fn fence(&self, database: DatabaseId) -> Result<(), Refusal> {
+    async fn fence(self, database: DatabaseId) -> Result<(), Refusal> {
         self.fence_lost(database).await?;
         let now = self.archive.trusted_clock().now();
         if let Some(last) = self.archive.last_checkpoint(database).await.map_err(refusal::of)?
@@ -261,11 +304,11 @@ impl Node {
         Ok(())
     }
 
-    async fn fence_lost(&self, database: DatabaseId) -> Result<(), Refusal> {
+    async fn fence_lost(self, database: DatabaseId) -> Result<(), Refusal> {
         if database == DatabaseId(0) {
             return Err(Refusal::Invalid("only a backup has a fence under that id".into()));
         }
-        match examine(&self.groups, &self.archive, database).await? {
+        match examine(self.groups, self.archive, database).await? {
             Condition::Present => Err(Refusal::Invalid(format!("the database {database} is not lost"))),
             Condition::Destroyed => Ok(()),
             Condition::Lost => {
@@ -283,15 +326,15 @@ impl Node {
     }
 
     /// All who ask get the same answer, so a recovery that is repeated goes on where the last one stopped.
-    async fn reserve_successor(&self, lost: Listing) -> Result<DatabaseId, Refusal> {
-        if examine(&self.groups, &self.archive, lost.id).await? == Condition::Present {
+    async fn reserve_successor(self, lost: Listing) -> Result<DatabaseId, Refusal> {
+        if examine(self.groups, self.archive, lost.id).await? == Condition::Present {
             return Err(Refusal::Invalid(format!("{} is not lost", lost.name)));
         }
         let first = self.groups.first();
         let key = successor(&first, lost.id);
         let earlier = key.get().await?;
         if let Some(earlier) = earlier
-            && examine(&self.groups, &self.archive, earlier).await? == Condition::Present
+            && examine(self.groups, self.archive, earlier).await? == Condition::Present
         {
             return Ok(earlier);
         }
@@ -313,9 +356,9 @@ impl Node {
         Err(Refusal::Later("another recovery is at work on the same database".into()))
     }
 
-    async fn check_upload(&self, name: &str) -> Result<(), Refusal> {
+    async fn check_upload(self, name: &str) -> Result<(), Refusal> {
         let is_open = match name.split_once('/').map(|(folder, _)| folder.parse()) {
-            Some(Ok(id)) => OwnershipRecord::of(&self.groups, id)
+            Some(Ok(id)) => OwnershipRecord::of(self.groups, id)
                 .await?
                 .is_some_and(|ownership| ownership.state == OwnershipState::Recovering),
             _ => false,
@@ -324,7 +367,7 @@ impl Node {
     }
 
     async fn adopt(
-        &self,
+        self,
         grant: &Grant,
         database: DatabaseId,
         mut checkpoint: Checkpoint,
@@ -333,7 +376,7 @@ impl Node {
         if successor(&self.groups.first(), checkpoint.id).get().await? != Some(database) {
             return Err(Refusal::Invalid(format!("{database} was not reserved for {}", checkpoint.id)));
         }
-        let ownership = OwnershipRecord::of(&self.groups, database).await?.ok_or(Refusal::NoDatabase)?;
+        let ownership = OwnershipRecord::of(self.groups, database).await?.ok_or(Refusal::NoDatabase)?;
         if ownership.state != OwnershipState::Recovering {
             return Ok(());
         }
@@ -350,15 +393,15 @@ impl Node {
 
     /// Fails if a checkpoint that an admin has handed in claims another database's packs, or its place.
     async fn check_claims(
-        &self,
+        self,
         checkpoint: &Checkpoint,
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Refusal> {
         for former in checkpoint.ancestors().iter().copied() {
-            let is_here = OwnershipRecord::of(&self.groups, former)
+            let is_here = OwnershipRecord::of(self.groups, former)
                 .await?
                 .is_some_and(|it| it.state != OwnershipState::Recovering);
-            if is_here && examine(&self.groups, &self.archive, former).await? == Condition::Present {
+            if is_here && examine(self.groups, self.archive, former).await? == Condition::Present {
                 return Err(Refusal::Invalid(format!("the database {former} is not lost")));
             }
         }
@@ -370,19 +413,19 @@ impl Node {
 
     /// Fails unless every other id that was ever claimed for this database is fenced, gone, or this cluster's own attempt. Of two recoveries at
     /// once, at least one sees the other's claim, so two histories never go on in one pack store.
-    async fn claim_for_recovery(&self, origin: DatabaseId, successor: DatabaseId) -> Result<(), Refusal> {
+    async fn claim_for_recovery(self, origin: DatabaseId, successor: DatabaseId) -> Result<(), Refusal> {
         let store = self.archive.pack_store();
         for rival in Folder::claim(store, origin, successor).await.map_err(refusal::of)? {
             let is_fenced = Folder::list(store, rival).await.map_err(refusal::of)?.is_fenced();
             let is_unpublished = async || {
                 Ok::<_, Refusal>(
-                    OwnershipRecord::of(&self.groups, rival)
+                    OwnershipRecord::of(self.groups, rival)
                         .await?
                         .is_some_and(|it| it.state == OwnershipState::Recovering),
                 )
             };
             if !is_fenced
-                && examine(&self.groups, &self.archive, rival).await? != Condition::Destroyed
+                && examine(self.groups, self.archive, rival).await? != Condition::Destroyed
                 && !is_unpublished().await?
             {
                 return Err(Refusal::Invalid(format!("another recovery has just taken it, as {rival}")));
@@ -392,20 +435,20 @@ impl Node {
     }
 
     /// For a deleted database whose forks have packs in its folder. Without it they would pass for those of a lost one.
-    async fn restore_tombstone(&self, id: DatabaseId) -> Result<(), Refusal> {
+    async fn restore_tombstone(self, id: DatabaseId) -> Result<(), Refusal> {
         if self.groups.known(id).is_none()
             || self.archive.presence(id).await.map_err(refusal::of)? != Presence::Destroyed
             || self.archive.last_checkpoint(id).await.map_err(refusal::of)?.is_some()
         {
             return Ok(());
         }
-        let label = OwnershipRecord::of(&self.groups, id).await?.map(|it| it.label());
+        let label = OwnershipRecord::of(self.groups, id).await?.map(|it| it.label());
         let label =
             label.unwrap_or(DatabaseLabel { name: format!("deleted-{id}"), created: Default::default() });
         self.archive.destroy(id, Some(label)).await.map_err(refusal::of)
     }
 
-    async fn mend(&self, grant: &Grant, name: &str, content: Bytes) -> Result<(), Refusal> {
+    async fn mend(self, grant: &Grant, name: &str, content: Bytes) -> Result<(), Refusal> {
         let store = self.archive.pack_store();
         let folders = Folder::read_all(store).await.map_err(refusal::of)?;
         let all: Vec<_> = folders.into_values().flat_map(|(_, found)| found.checkpoints).collect();
@@ -414,12 +457,12 @@ impl Node {
         self.actions.record(grant, &database, "repair", format!("the pack {name}"), async { Ok(()) }).await
     }
 
-    pub async fn publish(&self, database: DatabaseId) -> Result<Name, Refusal> {
+    pub async fn publish(self, database: DatabaseId) -> Result<Name, Refusal> {
         let group = self.groups.of(database).await?;
         let key = OwnershipRecord::key(&group, database);
         let ownership = key.get().await?.ok_or(Refusal::NoDatabase)?;
         if ownership.state == OwnershipState::Recovering
-            && examine(&self.groups, &self.archive, database).await? == Condition::Lost
+            && examine(self.groups, self.archive, database).await? == Condition::Lost
         {
             return Err(Refusal::Invalid("another recovery has just taken it".into()));
         }
@@ -442,7 +485,8 @@ impl Node {
         match (&ownership.state, checkpoint.dropped()) {
             (OwnershipState::Recovering, Some(dropped)) => {
                 // A later database of that name may be about to come back too.
-                let named = crate::catalog::key(&self.groups.first(), listing.name.as_str()).get().await?;
+                let named =
+                    crate::naming::catalog::key(&self.groups.first(), listing.name.as_str()).get().await?;
                 if let Some(named) = named.filter(|it| it.created <= listing.created) {
                     self.free_if_expected(&listing.name, named.id).await?;
                 }
@@ -492,7 +536,7 @@ impl Node {
     }
 
     /// Frees a name that only a recovery has taken, since that may have failed, and this one be from another source.
-    pub async fn free_if_expected(&self, name: &Name, named: DatabaseId) -> Result<bool, Refusal> {
+    pub async fn free_if_expected(self, name: &Name, named: DatabaseId) -> Result<bool, Refusal> {
         let is_expected = self.is_expected(named).await?;
         if is_expected {
             self.catalog.free_name_of(name, named).await?;
@@ -501,8 +545,8 @@ impl Node {
     }
 
     /// Records that an operator has given up a database which a recovery has left out.
-    pub async fn drop_if_expected(&self, name: &Name, named: DatabaseId) -> Result<(), Refusal> {
-        let listing = crate::catalog::key(&self.groups.first(), name.as_str()).get().await?;
+    pub async fn drop_if_expected(self, name: &Name, named: DatabaseId) -> Result<(), Refusal> {
+        let listing = crate::naming::catalog::key(&self.groups.first(), name.as_str()).get().await?;
         let Some(Listing { created, .. }) = listing.filter(|it| it.id == named) else { return Ok(()) };
         if self.is_expected(named).await? {
             let label = DatabaseLabel { name: name.to_string(), created };
@@ -511,13 +555,13 @@ impl Node {
         Ok(())
     }
 
-    async fn is_expected(&self, named: DatabaseId) -> Result<bool, Refusal> {
+    async fn is_expected(self, named: DatabaseId) -> Result<bool, Refusal> {
         Ok(expected(&self.groups.first(), named).get().await?.is_some()
-            && OwnershipRecord::of(&self.groups, named).await?.is_none())
+            && OwnershipRecord::of(self.groups, named).await?.is_none())
     }
 
     /// Registers a name, once any drop that it is waiting for has been completed.
-    async fn take_name(&self, listing: &Listing, guard: &Option<Swap>) -> Result<bool, Refusal> {
+    async fn take_name(self, listing: &Listing, guard: &Option<Swap>) -> Result<bool, Refusal> {
         if self.catalog.register_again(listing, guard).await? {
             return Ok(true);
         }
@@ -528,7 +572,7 @@ impl Node {
             return self.catalog.register_again(listing, guard).await;
         }
         // A catalog that has gone back has missed that drop.
-        if examine(&self.groups, &self.archive, named).await? == Condition::Lost
+        if examine(self.groups, self.archive, named).await? == Condition::Lost
             && let Some(last) = self.archive.last_checkpoint(named).await.map_err(refusal::of)?
             && last.dropped().is_some()
         {
@@ -536,14 +580,14 @@ impl Node {
             self.catalog.take_from_lost(&listing.name, Some(listing)).await?;
             return self.catalog.register_again(listing, guard).await;
         }
-        Ok(OwnershipRecord::of(&self.groups, named).await?.is_some()
-            && self.look_up(&listing.name).await?.is_none()
+        Ok(OwnershipRecord::of(self.groups, named).await?.is_some()
+            && self.node.look_up(&listing.name).await?.is_none()
             && self.catalog.register_again(listing, guard).await?)
     }
 
-    async fn release_packs(&self, database: DatabaseId) -> Result<(), Refusal> {
-        if examine(&self.groups, &self.archive, database).await? == Condition::Present
-            || OwnershipRecord::of(&self.groups, database).await?.is_some()
+    async fn release_packs(self, database: DatabaseId) -> Result<(), Refusal> {
+        if examine(self.groups, self.archive, database).await? == Condition::Present
+            || OwnershipRecord::of(self.groups, database).await?.is_some()
         {
             return Ok(());
         }
@@ -555,7 +599,7 @@ impl Node {
     }
 
     /// What to tell a client that still has an id which the cluster has not.
-    pub async fn explain_absence(&self, database: DatabaseId) -> Refusal {
+    pub async fn explain_absence(self, database: DatabaseId) -> Refusal {
         match successor(&self.groups.first(), database).get().await {
             Ok(Some(_)) => Refusal::OutOfRange(
                 "the database was lost and has been recovered, so commits that this connection saw may be gone; \

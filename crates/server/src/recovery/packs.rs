@@ -77,8 +77,9 @@ fn checked(name: &str) -> Result<&str, Refusal> {
             && part.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
     };
     // A contact has its cluster's secret.
-    let is_valid =
-        name.len() <= 200 && name.split('/').all(is_plain) && !name.starts_with(crate::contact::FOLDER);
+    let is_valid = name.len() <= 200
+        && name.split('/').all(is_plain)
+        && !name.starts_with(crate::provenance::contact::FOLDER);
     is_valid.then_some(name).ok_or_else(|| Refusal::Invalid("that is not the name of a pack".into()))
 }
 

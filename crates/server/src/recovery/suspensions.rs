@@ -11,16 +11,17 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::DatabaseId;
-use pagefold_history::Folder;
+use pagefold_history::{Archive, Folder};
 use pagefold_protocol::Refusal;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::groups::Group;
-use crate::keys::Key;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::refusal;
+use crate::ownership::owner_table::OwnerTable;
+use crate::request::refusal;
 
 /// With the next, it is well within the time for which a recovery waits.
 const LOOK_EVERY: Duration = Duration::from_secs(3);
@@ -43,9 +44,21 @@ async fn all_in(group: &Group) -> Result<Vec<Suspension>, Refusal> {
     key(group, 0).following(usize::MAX).await
 }
 
-impl Node {
+/// The groups' notes of suspended databases.
+#[derive(Clone, Copy)]
+pub struct Suspensions<'a> {
+    archive: &'a Arc<Archive>,
+    groups: &'a Arc<Groups>,
+    owners: &'a Arc<OwnerTable>,
+}
+
+impl<'a> Suspensions<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        Self { archive: &node.archive, groups: &node.groups, owners: &node.owners }
+    }
+
     /// Makes sure that no server acknowledges another commit to these databases, unless they have no fence.
-    pub(super) async fn suspend(&self, mut ids: BTreeSet<DatabaseId>) -> Result<(), Refusal> {
+    pub(super) async fn suspend(self, mut ids: BTreeSet<DatabaseId>) -> Result<(), Refusal> {
         let fences = self.look_for_fences(&ids).await;
         ids.retain(|id| fences.get(id) != Some(&false));
         let mut by_group = BTreeMap::<_, BTreeSet<_>>::new();
@@ -58,9 +71,9 @@ impl Node {
             let suspension = Suspension { number: fastrand::u64(1..), databases };
             key(&group, suspension.number).set(Some(&suspension)).await?;
             // An owner elsewhere may be paused, and commit as it wakes.
-            let stop = async |id| match self.owner(id) {
+            let stop = async |id| match self.owners.get(id) {
                 Some(owner) => {
-                    owner.history().presume_fenced();
+                    owner.history().checkpoints().presume_fenced();
                     Ok(())
                 }
                 None => self.archive.depose(id).await.map_err(refusal::of),
@@ -72,13 +85,13 @@ impl Node {
     }
 
     /// Has this server's owners follow the suspensions, until it is cancelled.
-    pub async fn keep_to_suspensions(&self) {
+    pub async fn keep_to_suspensions(self) {
         let mut fenced = BTreeSet::new();
         loop {
             sleep(LOOK_EVERY).await;
             let mut groups = self.groups.all();
             // An idle lease costs no traffic. Its owners can't commit past a suspension, since that has deposed them.
-            let has_fenced = !super::superseded(&self.owners).is_empty();
+            let has_fenced = !super::superseded(self.owners).is_empty();
             groups.retain(|group| group.leases.own().is_some_and(|lease| has_fenced || lease.is_in_term()));
             let found = join_all(groups.iter().map(|group| self.review(group, &fenced))).await;
             fenced.extend(found.into_iter().flatten().flatten());
@@ -86,15 +99,15 @@ impl Node {
     }
 
     /// Returns the databases here that have turned out to be fenced, which is for good.
-    async fn review(&self, group: &Group, fenced: &BTreeSet<DatabaseId>) -> Result<Vec<DatabaseId>, Refusal> {
+    async fn review(self, group: &Group, fenced: &BTreeSet<DatabaseId>) -> Result<Vec<DatabaseId>, Refusal> {
         let suspensions = all_in(group).await?;
         let ids = suspensions.iter().flat_map(|it| &it.databases).filter(|id| !fenced.contains(id));
-        let owners: BTreeMap<_, _> = ids.filter_map(|id| Some((*id, self.owner(*id)?))).collect();
+        let owners: BTreeMap<_, _> = ids.filter_map(|id| Some((*id, self.owners.get(*id)?))).collect();
         let fences = self.look_for_fences(&owners.keys().copied().collect()).await;
         for (id, owner) in owners {
             if fences.get(&id) != Some(&false) {
-                owner.history().presume_fenced();
-            } else if owner.history().unless_superseded().is_err() {
+                owner.history().checkpoints().presume_fenced();
+            } else if owner.history().checkpoints().unless_superseded().is_err() {
                 // The next request opens it anew.
                 owner.stop();
             }
@@ -111,18 +124,18 @@ impl Node {
     }
 
     /// For an owner that is about to serve. One that was a standby has not looked at the pack store.
-    pub async fn heed_suspensions(&self, group: &Group, owner: &Arc<Owner>) -> Result<(), Refusal> {
+    pub async fn heed_suspensions(self, group: &Group, owner: &Arc<Owner>) -> Result<(), Refusal> {
         let id = owner.ownership().listing.id;
         if all_in(group).await?.iter().any(|it| it.databases.contains(&id))
             && self.look_for_fences(&[id].into()).await.get(&id) != Some(&false)
         {
-            owner.history().presume_fenced();
+            owner.history().checkpoints().presume_fenced();
         }
         Ok(())
     }
 
     /// Whether each is fenced, for those of which the cluster's own pack store says so in time.
-    async fn look_for_fences(&self, ids: &BTreeSet<DatabaseId>) -> BTreeMap<DatabaseId, bool> {
+    async fn look_for_fences(self, ids: &BTreeSet<DatabaseId>) -> BTreeMap<DatabaseId, bool> {
         let look =
             async |id| Some((id, Folder::list_own(self.archive.pack_store(), id).await.ok()?.is_fenced()));
         let looks: Vec<_> = ids.iter().map(|id| look(*id).boxed()).collect();

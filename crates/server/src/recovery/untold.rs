@@ -4,8 +4,8 @@ use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::recovery::Untold;
 
-use crate::groups::Group;
-use crate::keys::Key;
+use crate::commit_store::groups::Group;
+use crate::commit_store::keys::Key;
 
 const IN_AN_ANSWER: usize = 64;
 

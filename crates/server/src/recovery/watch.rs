@@ -13,12 +13,12 @@ use pagefold_store::{ANNOUNCEMENTS, PackStore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::packs::later;
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 use crate::owner::Owner;
-use crate::owner_table::OwnerTable;
+use crate::ownership::owner_table::OwnerTable;
 use crate::ownership::{LeaseId, OwnershipRecord};
-use crate::refusal;
+use crate::request::refusal;
 
 /// How often the watermarks are raised. With the margin, it bounds how far back an idle database is recovered.
 const WATERMARK_EVERY: Duration = Duration::from_secs(15);
@@ -98,11 +98,13 @@ impl Watermarks<'_> {
         }
         // First, so that whoever succeeds an owner that is still here afterwards finds it.
         let now = Timestamp(self.archive.trusted_clock().earliest().0.saturating_sub(CLOCK_MARGIN_MICROS));
-        let now = now.min(owners().map(|owner| owner.history().sure_time()).max().unwrap_or_default());
+        let now =
+            now.min(owners().map(|owner| owner.history().times().sure_time()).max().unwrap_or_default());
         raise_marked(group, now).await?;
         let subject = |it: &Watermark| (it.id, it.version, it.sequence);
         let earlier: HashMap<_, _> = last.1.iter().map(|it| (subject(it), it.through)).collect();
-        let mut watermarks: Vec<_> = owners().filter_map(|owner| owner.history().watermark(now)).collect();
+        let mut watermarks: Vec<_> =
+            owners().filter_map(|owner| owner.history().checkpoints().watermark(now)).collect();
         for watermark in &mut watermarks {
             let earlier = earlier.get(&subject(watermark));
             watermark.through = watermark.through.max(earlier.copied().unwrap_or_default());
@@ -129,7 +131,8 @@ pub async fn keep_listening(groups: &Groups, archive: &Archive, owners: &OwnerTa
         }
         let Ok(announcements) = archive.pack_store().list(ANNOUNCEMENTS).await else { continue };
         if announcements != heard {
-            let check = |owner: Arc<Owner>| async move { owner.history().check_fence().await }.boxed();
+            let check =
+                |owner: Arc<Owner>| async move { owner.history().checkpoints().check_fence().await }.boxed();
             let checks: Vec<_> = owners.serving().into_iter().map(check).collect();
             let outcomes: Vec<_> = stream::iter(checks).buffer_unordered(PARALLEL_DATABASES).collect().await;
             if !outcomes.iter().any(|outcome| matches!(outcome, Err(Error::Unavailable(_)))) {
@@ -147,7 +150,11 @@ pub async fn keep_listening(groups: &Groups, archive: &Archive, owners: &OwnerTa
 
 /// The owners here whose databases have been recovered elsewhere.
 pub fn superseded(owners: &OwnerTable) -> Vec<Arc<Owner>> {
-    owners.serving().into_iter().filter(|owner| owner.history().unless_superseded().is_err()).collect()
+    owners
+        .serving()
+        .into_iter()
+        .filter(|owner| owner.history().checkpoints().unless_superseded().is_err())
+        .collect()
 }
 
 /// Folds for owners that have stopped. Their databases may be without one for minutes.
@@ -155,8 +162,10 @@ pub async fn fold_for(owners: Vec<Arc<Owner>>) {
     let fold = |owner: Arc<Owner>| {
         async move {
             // This fails if there is a successor already, who will do it instead.
-            let _ =
-                async { owner.history().fold().await.and(owner.history().checkpoint_to_rest().await) }.await;
+            let _ = async {
+                owner.history().fold().await.and(owner.history().checkpoints().checkpoint_to_rest().await)
+            }
+            .await;
         }
         .boxed()
     };

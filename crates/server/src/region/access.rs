@@ -11,8 +11,8 @@ use pagefold_protocol::{At, Refusal};
 
 use super::{Guard, Region};
 use crate::owner::Owner;
-use crate::refusal;
-use crate::reply::Reply;
+use crate::request::refusal;
+use crate::request::reply::Reply;
 use crate::request::{CommitStep, Read, Step, Turn};
 
 const DOUBT: &str = "this cluster has been down or cut off, and takes no writes until it hears that its follower was not promoted; \
@@ -65,13 +65,13 @@ impl Region {
         owner: &Owner,
     ) -> Result<bool, Refusal> {
         if let Some(record) = record {
-            owner.history().close_for_mirror(record.closed);
+            owner.history().mirroring().close_for_mirror(record.closed);
         }
         let region = self.clone();
         let group = self.groups.number_of(owner.ownership().listing.id);
-        owner.history().limit_times(Arc::new(move |time| region.admit_time(group, time)));
+        owner.history().times().limit_times(Arc::new(move |time| region.admit_time(group, time)));
         owner.region.is_read_only.store(self.is_read_only.load(SeqCst), SeqCst);
-        let is_mirror = owner.history().mirrored_through().is_some();
+        let is_mirror = owner.history().mirroring().mirrored_through().is_some();
         if is_mirror && self.ties().followed().is_none() {
             return self.promote(owner).await.map(|()| false);
         }
@@ -87,7 +87,7 @@ impl Region {
                 return Err(Refusal::Invalid("this is a follower's copy, and has not been promoted".into()));
             }
         };
-        let promoted = owner.history().promote(whole).await;
+        let promoted = owner.history().mirroring().promote(whole).await;
         owner.stop();
         promoted.map_err(refusal::of)
     }

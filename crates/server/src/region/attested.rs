@@ -6,8 +6,8 @@ use pagefold_format::Timestamp;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::region::{Attestation, Attested, DOWN_AFTER};
 
-use crate::groups::Group;
-use crate::keys::Key;
+use crate::commit_store::groups::Group;
+use crate::commit_store::keys::Key;
 
 /// A `follow` that has missed the source for less is in touch with it.
 const IN_TOUCH: Duration = Duration::from_secs(2);

@@ -6,26 +6,63 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Dropped, Folder, Presence};
+use pagefold_history::{Archive, Checkpoint, Dropped, Folder, Presence};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::region::{Head, Holding, Place};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::admin::actions::Actions;
+use crate::clocks::trusted_clock::Clocks;
+use crate::commit_store::groups::Groups;
+use crate::naming::catalog::Catalog;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::ownership::{OwnershipRecord, OwnershipState};
+use crate::ownership::owner_table::OwnerTable;
+use crate::ownership::{Handovers, OwnershipRecord, OwnershipState};
 use crate::reader::snapshot_of;
-use crate::refusal;
+use crate::recovery::Recoveries;
+use crate::region::Region;
+use crate::request::refusal;
 
 /// One request has no more idle copies than this write to their manifests. The others do so at a later one.
 const MOST_SAVED: usize = 32;
 
-impl Node {
+/// A follower's copies.
+#[derive(Clone, Copy)]
+pub struct Copies<'a> {
+    actions: &'a Actions,
+    address: &'a String,
+    archive: &'a Arc<Archive>,
+    catalog: &'a Arc<Catalog>,
+    clocks: &'a Clocks,
+    groups: &'a Arc<Groups>,
+    handovers: &'a Handovers,
+    owners: &'a Arc<OwnerTable>,
+    region: &'a Arc<Region>,
+    node: &'a Node,
+}
+
+impl<'a> Copies<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        Self {
+            actions: &node.actions,
+            address: &node.address,
+            archive: &node.archive,
+            catalog: &node.catalog,
+            clocks: &node.clocks,
+            groups: &node.groups,
+            handovers: &node.handovers,
+            owners: &node.owners,
+            region: &node.region,
+            node,
+        }
+    }
+
     /// The ids that an original's copies get are a fixed series. So all who ask get the same, and a copy that was cut short goes on.
     pub(super) async fn reserve_copy(
-        &self,
+        self,
         original: Listing,
         unfit: Option<DatabaseId>,
     ) -> Result<DatabaseId, Refusal> {
@@ -58,13 +95,13 @@ impl Node {
         }
     }
 
-    async fn record_of(&self, database: DatabaseId) -> Result<OwnershipRecord, Refusal> {
-        OwnershipRecord::of(&self.groups, database).await?.ok_or(Refusal::NoDatabase)
+    async fn record_of(self, database: DatabaseId) -> Result<OwnershipRecord, Refusal> {
+        OwnershipRecord::of(self.groups, database).await?.ok_or(Refusal::NoDatabase)
     }
 
     /// With a `parent`, the copy is made as a fork of that.
     pub(super) async fn adopt_copy(
-        &self,
+        self,
         grant: &Grant,
         id: DatabaseId,
         checkpoint: &[u8],
@@ -80,7 +117,7 @@ impl Node {
         }
         let adopt = async {
             match parent {
-                Some(parent) => parent.history().fork_as_mirror(id, &checkpoint).await,
+                Some(parent) => parent.history().mirroring().fork_as_mirror(id, &checkpoint).await,
                 None => self.archive.adopt_as_mirror(id, checkpoint).await,
             }
             .map_err(refusal::of)
@@ -90,17 +127,17 @@ impl Node {
         self.clocks.keep_tally().await
     }
 
-    pub(super) async fn publish_copy(&self, id: DatabaseId) -> Result<(), Refusal> {
+    pub(super) async fn publish_copy(self, id: DatabaseId) -> Result<(), Refusal> {
         let ownership = self.record_of(id).await?;
         let checkpoint = self.archive.current_checkpoint(id, ownership.label()).await.map_err(refusal::of)?;
         if checkpoint.dropped().is_none() {
             self.unless_taken(&ownership.listing).await?;
         }
-        self.publish(id).await.map(drop)
+        Recoveries::of(self.node).publish(id).await.map(drop)
     }
 
-    pub(super) async fn undrop_copy(&self, id: DatabaseId) -> Result<(), Refusal> {
-        let ownership = self.settle_drop(&*self.groups.of(id).await?, self.record_of(id).await?).await?;
+    pub(super) async fn undrop_copy(self, id: DatabaseId) -> Result<(), Refusal> {
+        let ownership = self.node.settle_drop(&*self.groups.of(id).await?, self.record_of(id).await?).await?;
         if let OwnershipState::Discarded(_) = ownership.state {
             self.unless_taken(&ownership.listing).await?;
             self.catalog.register_again(&ownership.listing, &None).await?;
@@ -109,9 +146,9 @@ impl Node {
         self.unless_taken(&ownership.listing).await
     }
 
-    pub(super) async fn redate_copy(&self, id: DatabaseId, at: Timestamp) -> Result<(), Refusal> {
+    pub(super) async fn redate_copy(self, id: DatabaseId, at: Timestamp) -> Result<(), Refusal> {
         let group = self.groups.of(id).await?;
-        let old = self.settle_drop(&group, self.record_of(id).await?).await?;
+        let old = self.node.settle_drop(&group, self.record_of(id).await?).await?;
         if let OwnershipState::Discarded(dropped) = old.state
             && dropped.at < at
         {
@@ -119,19 +156,19 @@ impl Node {
             if !OwnershipRecord::key(&group, id).swap(Some(&old), Some(&new)).await? {
                 return Err(Refusal::Later("the drop is being changed or undone".into()));
             }
-            self.settle_drop(&group, new).await?;
+            self.node.settle_drop(&group, new).await?;
         }
         Ok(())
     }
 
     /// It never touches an id of which this cluster has anything.
-    pub(super) async fn keep_tombstone(&self, tombstone: &[u8]) -> Result<(), Refusal> {
+    pub(super) async fn keep_tombstone(self, tombstone: &[u8]) -> Result<(), Refusal> {
         let has_source = self.region.refresh().await?.source.is_some();
         let tombstone = Checkpoint::decode(tombstone).ok().filter(|it| it.is_tombstone() && has_source);
         let tombstone = tombstone
             .ok_or_else(|| Refusal::Invalid("that is no tombstone of this cluster's source".into()))?;
         for id in tombstone.ancestors().iter().chain([&tombstone.id]) {
-            if OwnershipRecord::of(&self.groups, *id).await?.is_some()
+            if OwnershipRecord::of(self.groups, *id).await?.is_some()
                 || self.archive.has_trace_of(*id).await.map_err(refusal::of)?
             {
                 return Ok(());
@@ -140,11 +177,11 @@ impl Node {
         Folder::empty(tombstone.id).store(self.archive.pack_store(), &tombstone).await.map_err(refusal::of)
     }
 
-    async fn unless_taken(&self, Listing { name, id, .. }: &Listing) -> Result<(), Refusal> {
+    async fn unless_taken(self, Listing { name, id, .. }: &Listing) -> Result<(), Refusal> {
         if let Some(named) = self.catalog.listed(name).await? {
-            self.free_if_expected(name, named).await?;
+            Recoveries::of(self.node).free_if_expected(name, named).await?;
         }
-        match self.look_up(name).await? {
+        match self.node.look_up(name).await? {
             Some(other) if other != *id => {
                 Err(Refusal::Later(format!("an earlier {name} has yet to be dropped")))
             }
@@ -152,18 +189,18 @@ impl Node {
         }
     }
 
-    pub(super) async fn abandon_copy(&self, id: DatabaseId) -> Result<(), Refusal> {
+    pub(super) async fn abandon_copy(self, id: DatabaseId) -> Result<(), Refusal> {
         let (group, old) = (self.groups.of(id).await?, self.record_of(id).await?);
         let (key, new) = (OwnershipRecord::key(&group, id), old.with(OwnershipState::Dropping));
         if old.state == OwnershipState::Recovering && key.swap(Some(&old), Some(&new)).await? {
-            self.finish_drop(&old.listing).await?;
+            self.node.finish_drop(&old.listing).await?;
         }
         Ok(())
     }
 
     /// The checkpoint of a dropped database, which has all of its commits.
-    pub(super) async fn last_checkpoint(&self, id: DatabaseId) -> Result<Bytes, Refusal> {
-        let ownership = self.settle_drop(&*self.groups.of(id).await?, self.record_of(id).await?).await?;
+    pub(super) async fn last_checkpoint(self, id: DatabaseId) -> Result<Bytes, Refusal> {
+        let ownership = self.node.settle_drop(&*self.groups.of(id).await?, self.record_of(id).await?).await?;
         let OwnershipState::Discarded(dropped) = ownership.state else { return Err(Refusal::NoDatabase) };
         let mut checkpoint =
             self.archive.current_checkpoint(id, ownership.label()).await.map_err(refusal::of)?;
@@ -178,13 +215,13 @@ impl Node {
     /// A hold does not prevent this, since a copy has to make way if its original has been recovered. It stays for that long, and
     /// for a whole window from now if the original's has passed.
     pub(super) async fn set_aside(
-        &self,
+        self,
         owner: &Arc<Owner>,
         dates: Option<(Timestamp, Timestamp)>,
     ) -> Result<(), Refusal> {
         let history = owner.history();
         // A promotion goes by this to tell whether the copy was whole when it was dropped.
-        history.save_mirrored().await.map_err(refusal::of)?;
+        history.mirroring().save_mirrored().await.map_err(refusal::of)?;
         let mut dropped = history.drop_now();
         if let Some((at, until)) = dates {
             dropped = Dropped { at, until: if until > at { Some(until) } else { dropped.until } };
@@ -195,10 +232,11 @@ impl Node {
         released.map_err(|_| Refusal::Abandoned)?.then_some(()).ok_or(Refusal::NotOwner)
     }
 
-    pub(super) async fn append(&self, owner: &Owner, batch: Option<Bytes>) -> Result<Holding, Refusal> {
+    pub(super) async fn append(self, owner: &Owner, batch: Option<Bytes>) -> Result<Holding, Refusal> {
         let (history, mut intake) = (owner.history(), owner.region.intake.lock().await);
         let through = || {
-            let through = history.mirrored_through().filter(|_| self.region.ties().followed().is_some());
+            let through =
+                history.mirroring().mirrored_through().filter(|_| self.region.ties().followed().is_some());
             through.ok_or_else(|| Refusal::Invalid("this database is no copy of the source's".into()))
         };
         through()?;
@@ -215,19 +253,20 @@ impl Node {
     }
 
     /// Returns the copies that this server does not own.
-    pub(super) async fn vouch(&self, heads: Vec<Head>) -> Vec<DatabaseId> {
+    pub(super) async fn vouch(self, heads: Vec<Head>) -> Vec<DatabaseId> {
         let (mut unowned, mut unsaved) = (Vec::new(), Vec::new());
         for Head { database, position, through, .. } in heads {
-            let Some(owner) = self.owner(database) else {
+            let Some(owner) = self.owners.get(database) else {
                 unowned.push(database);
                 continue;
             };
             // An owner that has been replaced finds that out by its lease.
             owner.lease().note_watcher();
-            owner.history().note_mirrored((position.version, position.time), through);
-            unsaved.extend(owner.history().has_unsaved_mirroring().then_some(owner));
+            owner.history().mirroring().note_mirrored((position.version, position.time), through);
+            unsaved.extend(owner.history().mirroring().has_unsaved_mirroring().then_some(owner));
         }
-        join_all(unsaved.iter().take(MOST_SAVED).map(|owner| owner.history().save_mirrored())).await;
+        join_all(unsaved.iter().take(MOST_SAVED).map(|owner| owner.history().mirroring().save_mirrored()))
+            .await;
         unowned
     }
 }

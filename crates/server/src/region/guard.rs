@@ -17,9 +17,9 @@ use tokio::time::sleep;
 
 use super::tether::{State, Tether};
 use super::{Record, Region, key};
-use crate::caller::PeerId;
-use crate::groups::Group;
-use crate::keys::Key;
+use crate::access::caller::PeerId;
+use crate::commit_store::groups::Group;
+use crate::commit_store::keys::Key;
 
 /// A server stays sure for this long after it last reached the commit store, in microseconds.
 const SURE_FOR: u64 = DOWN_AFTER.as_micros() as u64;

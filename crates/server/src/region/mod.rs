@@ -1,4 +1,4 @@
-//! A server's part in a pair of regions. `pagefold-recovery` decides what to do, and docs/second-region.md says why.
+//! A server's part in a pair of regions. `pagefold-recovery` decides what to do, and docs/recovery.md says why.
 //!
 //! Every group has a record of the cluster's [`Ties`], and an owner reads its group's after it has raised the epoch. If the
 //! cluster is a follower or is fenced, that owner is read-only for good. When the ties change, it stops and the next reads them again.
@@ -28,13 +28,16 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 pub use self::access::{LastCheck, OwnerPart};
+pub use self::copies::Copies;
 use self::guard::Guard;
 #[cfg(test)]
 pub use self::recovered::StoredTies;
-pub use self::recovered::unless_ties_are_lost;
+pub use self::recovered::{KeptTies, unless_ties_are_lost};
+pub use self::requests::RegionRequests;
 use self::source::Pins;
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
+pub use self::source::Source;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 
 /// What a group knows of the regions. A cluster that has never had another has no record.
 #[derive(Clone, Default, Serialize, Deserialize)]

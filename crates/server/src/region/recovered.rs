@@ -3,23 +3,25 @@
 //! They are kept in every group's cell of the pack store. A recovery in place reads them before it brings a database back, and
 //! until then none is created. The cluster is then the same follower, or the same source and one that has been down.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::{DatabaseId, Locator};
-use pagefold_history::Folder;
+use pagefold_history::{Archive, Folder};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::region::Ties;
 use pagefold_store::{PackError, PackStore};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::groups::{Group, Groups};
-use crate::keys::Key;
+use crate::commit_store::groups::{Group, Groups};
+use crate::commit_store::keys::Key;
 use crate::node::Node;
 use crate::ownership::OwnershipRecord;
-use crate::refusal;
+use crate::region::Region;
+use crate::request::refusal;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The ties are put back this soon after the pack store has been replaced.
@@ -91,9 +93,21 @@ pub async fn unless_ties_are_lost(groups: &Groups, store: &dyn PackStore) -> Res
     })
 }
 
-impl Node {
+/// The pack store's copy of the cluster's ties.
+#[derive(Clone, Copy)]
+pub struct KeptTies<'a> {
+    archive: &'a Arc<Archive>,
+    groups: &'a Arc<Groups>,
+    region: &'a Arc<Region>,
+}
+
+impl<'a> KeptTies<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        Self { archive: &node.archive, groups: &node.groups, region: &node.region }
+    }
+
     /// What another region knows this cluster by.
-    pub(super) async fn region_identity(&self) -> Result<u64, Refusal> {
+    pub(super) async fn region_identity(self) -> Result<u64, Refusal> {
         let first = self.groups.first();
         let key = key(&first);
         let (secret, recovered) = futures::try_join!(self.groups.identity(), key.get())?;
@@ -103,7 +117,7 @@ impl Node {
     }
 
     /// It stores them in all the cells that it can, even if it fails.
-    pub(super) async fn store_ties(&self) -> Result<(), Refusal> {
+    pub(super) async fn store_ties(self) -> Result<(), Refusal> {
         let kept = StoredTies { identity: self.region_identity().await?, ties: self.region.ties() };
         let bytes = postcard::to_extend(&kept, Vec::new()).expect("our own types can be encoded");
         let name = |group| format!("{}/{:016x}-{:016x}", folder(group), kept.identity, kept.ties.serial);
@@ -113,7 +127,7 @@ impl Node {
     }
 
     /// Keeps the pack store's ties as new as the commit store's, and the other way round, until it is cancelled.
-    pub async fn keep_ties_stored(&self) {
+    pub async fn keep_ties_stored(self) {
         let mut last = None::<((u64, usize), Instant)>;
         loop {
             let state = (self.region.ties().serial, self.groups.all().len());
@@ -130,14 +144,14 @@ impl Node {
     }
 
     /// For a takeover. A commit store without ties may be a copy from before them, so some cell must have been asked.
-    pub async fn look_for_ties(&self, group: u16) -> Result<(), Refusal> {
+    pub async fn look_for_ties(self, group: u16) -> Result<(), Refusal> {
         if self.region.ties().serial > 0 || self.region.has_compared_ties.load(SeqCst) {
             return Ok(());
         }
         self.compare_ties_in(group).await
     }
 
-    async fn compare_ties_in(&self, number: u16) -> Result<(), Refusal> {
+    async fn compare_ties_in(self, number: u16) -> Result<(), Refusal> {
         let compare = async {
             let stored = read_stored(self.archive.pack_store(), number).await?;
             if stored.is_empty() && self.region.ties().serial == 0 {
@@ -154,14 +168,14 @@ impl Node {
         compare.await.inspect(|()| self.region.has_compared_ties.store(true, SeqCst))
     }
 
-    async fn compare_stored_ties(&self) -> Result<(), Refusal> {
+    async fn compare_stored_ties(self) -> Result<(), Refusal> {
         let count = if self.region.ties().serial == 0 { 1 } else { usize::MAX };
         let numbers = Vec::from_iter(self.groups.all().iter().take(count).map(|group| group.number));
         join_all(numbers.into_iter().map(|number| self.compare_ties_in(number))).await.into_iter().collect()
     }
 
     /// Before a `lost` database comes back from this pack store, takes on the ties of the cluster that had it.
-    pub(super) async fn recover_ties(&self, lost: DatabaseId) -> Result<(), Refusal> {
+    pub(super) async fn recover_ties(self, lost: DatabaseId) -> Result<(), Refusal> {
         let store = self.archive.pack_store();
         let mut stored = read_stored(store, self.groups.number_of(lost)).await?;
         if stored.is_empty() {
@@ -176,17 +190,17 @@ impl Node {
     }
 
     /// The same for a blank commit store, before an operator's word on its follower.
-    pub(super) async fn recover_ties_if_blank(&self) -> Result<(), Refusal> {
-        if !is_blank(&self.groups).await? {
+    pub(super) async fn recover_ties_if_blank(self) -> Result<(), Refusal> {
+        if !is_blank(self.groups).await? {
             return Ok(());
         }
         self.take_on_own(&read_stored(self.archive.pack_store(), 0).await?).await
     }
 
     /// The same at the end of a recovery in a pack store that has no database to bring back.
-    pub async fn recover_ties_without_databases(&self) -> Result<(), Refusal> {
+    pub async fn recover_ties_without_databases(self) -> Result<(), Refusal> {
         let store = self.archive.pack_store();
-        if unless_ties_are_lost(&self.groups, store).await.is_ok() {
+        if unless_ties_are_lost(self.groups, store).await.is_ok() {
             return Ok(());
         }
         let (folders, now) =
@@ -198,7 +212,7 @@ impl Node {
         if are_gone { self.recover_ties_if_blank().await } else { Ok(()) }
     }
 
-    async fn take_on_own(&self, stored: &[StoredTies]) -> Result<(), Refusal> {
+    async fn take_on_own(self, stored: &[StoredTies]) -> Result<(), Refusal> {
         let (identity, ties) = (self.region_identity().await?, self.region.ties());
         let peers =
             |ties: &Ties| [&ties.source, &ties.follower].map(|peer| peer.as_ref().map(|it| it.identity));
@@ -217,7 +231,7 @@ impl Node {
         self.tell_groups().await
     }
 
-    async fn take_on(&self, kept: &StoredTies) -> Result<(), Refusal> {
+    async fn take_on(self, kept: &StoredTies) -> Result<(), Refusal> {
         let first = self.groups.first();
         // The pack store does not say whether a promotion counts on the fence.
         if kept.ties.is_fenced {
@@ -228,7 +242,7 @@ impl Node {
         self.tell_groups().await
     }
 
-    async fn tell_groups(&self) -> Result<(), Refusal> {
+    async fn tell_groups(self) -> Result<(), Refusal> {
         // A group that is down gets no database either.
         join_all(self.groups.all().iter().map(|group| self.region.tell(group))).await.swap_remove(0)
     }

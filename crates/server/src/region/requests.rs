@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pagefold_access::{Access, Grant};
 use pagefold_format::DatabaseId;
+use pagefold_history::Archive;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::region::{Answer, Change, Overview, Peer, Request, Step};
@@ -13,14 +14,46 @@ use pagefold_protocol::{ProtocolVersion, Refusal};
 use tokio::time::timeout;
 
 use super::{Region, attested, progress};
+use crate::commit_store::groups::Groups;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::refusal;
+use crate::ownership::owner_table::OwnerTable;
+use crate::provenance::identity::Run;
+use crate::provenance::seeding::Seeder;
+use crate::recovery::Recoveries;
+use crate::region::{Copies, KeptTies, Source};
+use crate::request::refusal;
 
 const TO_STORE_TIES: Duration = Duration::from_secs(1);
 
-impl Node {
-    pub async fn answer_for_region(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
+/// Answers `pagefold follow` and `pagefold promote`.
+#[derive(Clone, Copy)]
+pub struct RegionRequests<'a> {
+    address: &'a String,
+    archive: &'a Arc<Archive>,
+    groups: &'a Arc<Groups>,
+    owners: &'a Arc<OwnerTable>,
+    region: &'a Arc<Region>,
+    run: &'a Run,
+    seeder: &'a Seeder,
+    node: &'a Node,
+}
+
+impl<'a> RegionRequests<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        Self {
+            address: &node.address,
+            archive: &node.archive,
+            groups: &node.groups,
+            owners: &node.owners,
+            region: &node.region,
+            run: &node.run,
+            seeder: &node.seeder,
+            node,
+        }
+    }
+
+    pub async fn answer_for_region(self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
         if let Request::Reserve { .. }
         | Request::Adopt(..)
         | Request::Publish(_)
@@ -39,30 +72,36 @@ impl Node {
                 self.region.seal(serial).await?;
                 return self.overview().await;
             }
-            Request::KeepTombstone(tombstone) => self.keep_tombstone(&tombstone).await?,
-            Request::KeepLost(lost) => self.keep_name(lost).await?,
-            Request::FreeLost(lost) => _ = self.free_if_expected(&lost.name, lost.id).await?,
-            Request::Redate(id, at) => self.redate_copy(id, at).await?,
+            Request::KeepTombstone(tombstone) => Copies::of(self.node).keep_tombstone(&tombstone).await?,
+            Request::KeepLost(lost) => Recoveries::of(self.node).keep_name(lost).await?,
+            Request::FreeLost(lost) => {
+                _ = Recoveries::of(self.node).free_if_expected(&lost.name, lost.id).await?
+            }
+            Request::Redate(id, at) => Copies::of(self.node).redate_copy(id, at).await?,
             // A session answers these itself.
             Request::KeepInTouch | Request::Pledge(_) | Request::Farewell(_) => {}
-            Request::Heads => return Ok(self.heads().await),
+            Request::Heads => return Ok(Source::of(self.node).heads().await),
             Request::Reassure(follower, doubt) => {
                 let is_ours = self.region.ties().follower.is_some_and(|it| it.identity == follower);
                 if is_ours && doubt.run == self.run.number() {
                     self.region.guard.reassure(doubt.uptime);
                 }
             }
-            Request::LastCheckpoint(id) => return self.last_checkpoint(id).await.map(Answer::Checkpoint),
-            Request::Reserve { original, unfit } => {
-                return self.reserve_copy(original, unfit).await.map(Answer::Reserved);
+            Request::LastCheckpoint(id) => {
+                return Copies::of(self.node).last_checkpoint(id).await.map(Answer::Checkpoint);
             }
-            Request::Adopt(id, checkpoint) => self.adopt_copy(grant, id, &checkpoint, None).await?,
-            Request::Publish(id) => self.publish_copy(id).await?,
-            Request::Undrop(id) => self.undrop_copy(id).await?,
-            Request::Abandon(id) => self.abandon_copy(id).await?,
-            Request::Vouch(heads) => return Ok(Answer::Unowned(self.vouch(heads).await)),
+            Request::Reserve { original, unfit } => {
+                return Copies::of(self.node).reserve_copy(original, unfit).await.map(Answer::Reserved);
+            }
+            Request::Adopt(id, checkpoint) => {
+                Copies::of(self.node).adopt_copy(grant, id, &checkpoint, None).await?
+            }
+            Request::Publish(id) => Copies::of(self.node).publish_copy(id).await?,
+            Request::Undrop(id) => Copies::of(self.node).undrop_copy(id).await?,
+            Request::Abandon(id) => Copies::of(self.node).abandon_copy(id).await?,
+            Request::Vouch(heads) => return Ok(Answer::Unowned(Copies::of(self.node).vouch(heads).await)),
             Request::Attest(said) => {
-                self.require_upgrade(ProtocolVersion::V7, "an attestation").await?;
+                self.node.require_upgrade(ProtocolVersion::V7, "an attestation").await?;
                 attested::note(&self.groups.first(), said, self.archive.trusted_clock().date()).await?;
             }
             Request::Attested => return attested::read(&self.groups.first()).await.map(Answer::Attested),
@@ -72,42 +111,52 @@ impl Node {
     }
 
     pub async fn take_region_step(
-        &self,
+        self,
         grant: &Grant,
         owner: &Arc<Owner>,
         step: Step,
     ) -> Result<Answer, Refusal> {
         let history = owner.history();
         match step {
-            Step::Lend => Ok(Answer::Checkpoint(history.lend_folded().await.map_err(refusal::of)?.encode())),
+            Step::Lend => Ok(Answer::Checkpoint(
+                history.checkpoints().lend_folded().await.map_err(refusal::of)?.encode(),
+            )),
             Step::Read { after, most_bytes, is_last } => {
                 owner
                     .served
                     .work_time
-                    .count_task(pin!(self.read_for_follower(owner, after, most_bytes, is_last)))
+                    .count_task(pin!(
+                        Source::of(self.node).read_for_follower(owner, after, most_bytes, is_last)
+                    ))
                     .await
             }
-            Step::Append(batch) => {
-                owner.served.work_time.count_task(pin!(self.append(owner, batch))).await.map(Answer::Holding)
-            }
+            Step::Append(batch) => owner
+                .served
+                .work_time
+                .count_task(pin!(Copies::of(self.node).append(owner, batch)))
+                .await
+                .map(Answer::Holding),
             Step::Fork(id, checkpoint) => {
                 self.region.require_following().await?;
-                self.adopt_copy(grant, id, &checkpoint, Some(owner)).await.map(|()| Answer::Done)
+                Copies::of(self.node)
+                    .adopt_copy(grant, id, &checkpoint, Some(owner))
+                    .await
+                    .map(|()| Answer::Done)
             }
             Step::SetAside(dates) => {
                 self.region.require_following().await?;
-                self.set_aside(owner, dates).await.map(|()| Answer::Done)
+                Copies::of(self.node).set_aside(owner, dates).await.map(|()| Answer::Done)
             }
             Step::Promote => {
                 let mut owner = owner.clone();
-                if history.mirrored_through().is_some() {
+                if history.mirroring().mirrored_through().is_some() {
                     if self.region.ties().promotion.is_none() {
                         self.region.refresh().await?;
                     }
                     self.region.promote(&owner).await?;
                     owner = self.reopen(&owner).await?;
                 }
-                let last = owner.history().promoted_at();
+                let last = owner.history().mirroring().promoted_at();
                 Ok(Answer::Promoted(
                     last.map(|((version, time), through)| (Position { version, time }, through)),
                 ))
@@ -117,17 +166,17 @@ impl Node {
 
     /// The successor of an owner that has just been stopped. A client that was left to find that would take it for an outage, and
     /// slow down its requests for all the other databases.
-    pub(super) async fn reopen(&self, stopped: &Owner) -> Result<Arc<Owner>, Refusal> {
+    pub(super) async fn reopen(self, stopped: &Owner) -> Result<Arc<Owner>, Refusal> {
         let database = stopped.ownership().listing.id;
-        Box::pin(self.route(database, Vec::new(), true, Access::Admin)).await?;
-        self.owner(database).ok_or(Refusal::NotOwner)
+        Box::pin(self.node.route(database, Vec::new(), true, Access::Admin)).await?;
+        self.owners.get(database).ok_or(Refusal::NotOwner)
     }
 
-    async fn change_ties(&self, change: &Change, mut serial: Option<u64>) -> Result<Answer, Refusal> {
+    async fn change_ties(self, change: &Change, mut serial: Option<u64>) -> Result<Answer, Refusal> {
         if let (Change::ForgetFollower, Some(0)) = (change, serial)
             && self.region.refresh().await?.serial == 0
         {
-            self.recover_ties_if_blank().await?;
+            KeptTies::of(self.node).recover_ties_if_blank().await?;
             serial = Some(self.region.ties().serial);
         }
         if let Change::Follow(source) = change {
@@ -136,10 +185,10 @@ impl Node {
         tracing::warn!(?change, "the cluster's ties to another region are being changed");
         self.region.change(change, serial).await?;
         match change {
-            Change::Follow(_) | Change::AddFollower(_) => self.store_ties().await?,
+            Change::Follow(_) | Change::AddFollower(_) => KeptTies::of(self.node).store_ties().await?,
             // These must work while the pack store is down. A recovery that misses one takes no writes until an operator acts.
             Change::Promote(_) | Change::Fence(_) | Change::Resume | Change::ForgetFollower => {
-                if timeout(TO_STORE_TIES, self.store_ties()).await != Ok(Ok(())) {
+                if timeout(TO_STORE_TIES, KeptTies::of(self.node).store_ties()).await != Ok(Ok(())) {
                     tracing::warn!("the pack store has not been told of that");
                 }
             }
@@ -148,9 +197,9 @@ impl Node {
     }
 
     /// Fails in a follower, since a recovery would give it commits that its source lacks.
-    pub async fn admit_recovery(&self, lost: DatabaseId) -> Result<(), Refusal> {
+    pub async fn admit_recovery(self, lost: DatabaseId) -> Result<(), Refusal> {
         if self.region.refresh().await?.followed().is_none() {
-            self.recover_ties(lost).await?;
+            KeptTies::of(self.node).recover_ties(lost).await?;
         }
         if self.region.ties().followed().is_none() {
             return Ok(());
@@ -160,19 +209,20 @@ impl Node {
         self.region.check_writable()
     }
 
-    async fn overview(&self) -> Result<Answer, Refusal> {
-        let (identity, ties) = futures::try_join!(self.region_identity(), self.region.refresh())?;
+    async fn overview(self) -> Result<Answer, Refusal> {
+        let (identity, ties) =
+            futures::try_join!(KeptTies::of(self.node).region_identity(), self.region.refresh())?;
         let progress = if ties.source.is_some() { progress(&self.groups.first()).get().await? } else { None };
         let (date, server) = (self.archive.trusted_clock().date(), self.address.clone());
         Ok(Answer::Overview(Overview { identity, ties, date, progress, server }))
     }
 
     /// A follower drops whatever its source lacks.
-    async fn check_fit_to_follow(&self, source: &Peer) -> Result<(), Refusal> {
+    async fn check_fit_to_follow(self, source: &Peer) -> Result<(), Refusal> {
         let ties = self.region.refresh().await?;
         let mut after = None;
         while ties.source.as_ref().is_none_or(|known| known.identity != source.identity) {
-            let (databases, next) = self.inventory(after).await?;
+            let (databases, next) = Recoveries::of(self.node).inventory(after).await?;
             if let Some((listing, _)) = databases.iter().find(|(_, state)| *state != State::Destroyed) {
                 return Err(Refusal::Invalid(match ties.followed() {
                     Some(other) => format!("this cluster follows another, which was at {}", other.url),

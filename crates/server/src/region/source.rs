@@ -6,17 +6,21 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Error, Pin, Shipment};
+use pagefold_history::{Archive, Error, Pin, Shipment};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::region::{Answer, BATCH_BYTES, Doubt, Head, Place, Sent};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Record, key};
-use crate::groups::Group;
+use crate::commit_store::groups::{Group, Groups};
 use crate::node::Node;
 use crate::owner::Owner;
+use crate::ownership::owner_table::OwnerTable;
+use crate::peers::members::Members;
+use crate::provenance::identity::Run;
 use crate::reader::snapshot_of;
+use crate::region::{Region, RegionRequests};
 
 /// A group's time is closed no more often than this, in microseconds.
 const CLOSE_EVERY: u64 = 200_000;
@@ -40,9 +44,35 @@ impl Pins {
     }
 }
 
-impl Node {
+/// This server as a part of a source.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    address: &'a String,
+    archive: &'a Arc<Archive>,
+    groups: &'a Arc<Groups>,
+    members: &'a Arc<Members>,
+    owners: &'a Arc<OwnerTable>,
+    region: &'a Arc<Region>,
+    run: &'a Run,
+    region_requests: RegionRequests<'a>,
+}
+
+impl<'a> Source<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        Self {
+            address: &node.address,
+            archive: &node.archive,
+            groups: &node.groups,
+            members: &node.members,
+            owners: &node.owners,
+            region: &node.region,
+            run: &node.run,
+            region_requests: RegionRequests::of(node),
+        }
+    }
+
     /// A group that is down leaves its databases out.
-    pub(super) async fn heads(&self) -> Answer {
+    pub(super) async fn heads(self) -> Answer {
         if self.region.ties().follower.is_none() {
             _ = self.region.read(&self.members.home).await;
         }
@@ -52,7 +82,7 @@ impl Node {
         Answer::Heads(heads.into_iter().flatten().flatten().collect(), doubt)
     }
 
-    async fn heads_in(&self, group: &Group) -> Result<Vec<Head>, Refusal> {
+    async fn heads_in(self, group: &Group) -> Result<Vec<Head>, Refusal> {
         let Some(lease) = group.leases.own() else { return Ok(Vec::new()) };
         let may_be_replaced = self.region.ties().is_fenced || !self.region.guard.is_sure();
         let recent = self.archive.trusted_clock().date().0.saturating_sub(CLOSE_EVERY);
@@ -60,9 +90,9 @@ impl Node {
         let closed = self.close_time(group, Timestamp(if may_be_replaced { 0 } else { recent })).await?;
         let head = |owner: &Owner| {
             let (database, history) = (owner.ownership().listing.id, owner.history());
-            let (head, through) = history.close_for_mirror(closed);
-            let (position, policy) = (snapshot_of(&head).into(), history.policy_hash());
-            let is_current = owner.is_serving() && history.unless_superseded().is_ok();
+            let (head, through) = history.mirroring().close_for_mirror(closed);
+            let (position, policy) = (snapshot_of(&head).into(), history.mirroring().policy_hash());
+            let is_current = owner.is_serving() && history.checkpoints().unless_superseded().is_ok();
             is_current.then_some(Head { database, position, through, policy })
         };
         let owners = self.owners.serving();
@@ -71,7 +101,7 @@ impl Node {
     }
 
     /// A date after the fence, and before the promotion.
-    fn date_of_drain(&self) -> Timestamp {
+    fn date_of_drain(self) -> Timestamp {
         let (serial, mut drained) = (self.region.ties().serial, self.region.drained.lock());
         if drained.0 != serial {
             *drained = (serial, self.archive.trusted_clock().date());
@@ -80,7 +110,7 @@ impl Node {
     }
 
     /// The time that the group's record has closed, after one try to make that no earlier than `wanted`.
-    async fn close_time(&self, group: &Group, wanted: Timestamp) -> Result<Timestamp, Refusal> {
+    async fn close_time(self, group: &Group, wanted: Timestamp) -> Result<Timestamp, Refusal> {
         let (stored, ties) = (self.region.read(group).await?, self.region.ties());
         // A group that was added after the follower has no record yet.
         let first = ties.follower.is_some().then(|| Record { ties, ..Record::default() });
@@ -96,7 +126,7 @@ impl Node {
     }
 
     pub(super) async fn read_for_follower(
-        &self,
+        self,
         owner: &Arc<Owner>,
         after: Place,
         most_bytes: u32,
@@ -116,21 +146,21 @@ impl Node {
                     break;
                 }
             }
-            through = Some(owner.history().close_for_mirror(closed).1);
+            through = Some(owner.history().mirroring().close_for_mirror(closed).1);
         }
         let answer = self.ship(owner, after, most_bytes.min(BATCH_BYTES), through).await;
         answer.map_err(|error| owner.reader().refusal(error))
     }
 
     /// In a source that is fenced, an owner of the same database whose head will never have a successor.
-    async fn last_owner(&self, owner: &Arc<Owner>) -> Result<Arc<Owner>, Refusal> {
+    async fn last_owner(self, owner: &Arc<Owner>) -> Result<Arc<Owner>, Refusal> {
         if !self.region.ties().is_fenced && !self.region.refresh().await?.is_fenced {
             return Err(Refusal::Invalid("an operator has lifted the source's fence".into()));
         }
         let owner = if self.region.unless_outdated(owner).is_ok() {
             owner.clone()
         } else {
-            self.reopen(owner).await?
+            self.region_requests.reopen(owner).await?
         };
         owner.region.is_read_only().then_some(()).ok_or(Refusal::NotOwner)?;
         // Any later owner then raises its epoch after the fence was set, and so is read-only too.
@@ -139,7 +169,7 @@ impl Node {
     }
 
     async fn ship(
-        &self,
+        self,
         owner: &Owner,
         Place { position, page }: Place,
         most_bytes: u32,
@@ -154,9 +184,9 @@ impl Node {
             // An owner that has been deposed lacks commits too, and this fails for it.
             _ => return history.logged().await.map(|_| Answer::Diverged),
         };
-        let policy = history.policy_hash();
+        let policy = history.mirroring().policy_hash();
         let Some(Shipment { batch, bytes, head, has_more }) =
-            history.ship(base, page, most_bytes as usize, through).await?
+            history.mirroring().ship(base, page, most_bytes as usize, through).await?
         else {
             return Ok(Answer::Expired);
         };

@@ -9,7 +9,7 @@ use std::collections::{HashMap, VecDeque};
 use pagefold_protocol::region::Pledge;
 use parking_lot::Mutex;
 
-use crate::caller::PeerId;
+use crate::access::caller::PeerId;
 
 /// So many farewells are remembered, for the signs that they have overtaken.
 const FAREWELLS: usize = 16;

@@ -14,13 +14,13 @@ use tokio::time::Instant;
 
 use super::forwarding::{Kept, addressed, precheck, retime};
 use super::uplink::{Forwarded, HeldRead, Uplink};
-use crate::caller::{Caller, PeerId};
-use crate::counters::RELAYED_COMMITS;
-use crate::overload::WorkPermit;
-use crate::reply::Reply;
+use crate::access::caller::{Caller, PeerId};
+use crate::access::overload::WorkPermit;
+use crate::metrics::counters::RELAYED_COMMITS;
+use crate::metrics::stages::Path;
+use crate::request::reply::Reply;
 use crate::request::{Notice, Read, Step, Turn};
 use crate::served::{Asker, Decider, Served};
-use crate::stages::Path;
 
 /// A client that keeps taking snapshots is named to the owner this often.
 const UNSETTLE_EVERY: Duration = Duration::from_millis(500);
@@ -222,6 +222,10 @@ impl Decider for Client {
 
     fn lose(&self, caller: Caller, reason: AbortReason) {
         self.uplink.tell(&Up::Lose(self.number, caller.handle, reason));
+    }
+
+    fn is_far(&self) -> bool {
+        true
     }
 
     fn note_answer(&self, answer: &transaction::Answer) {

@@ -9,7 +9,7 @@ use pagefold_protocol::trunk::{self, StopwatchOffset};
 use pagefold_protocol::{At, Handle};
 use pagefold_sequencer::{Past, Precheck};
 
-use crate::caller::Caller;
+use crate::access::caller::Caller;
 use crate::request::{CommitStep, Step, Turn};
 use crate::served::{Asker, Decision};
 

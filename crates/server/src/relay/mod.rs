@@ -31,8 +31,8 @@ use parking_lot::Mutex;
 pub use self::client::Client;
 pub use self::forwarding::for_owner;
 pub use self::uplink::Uplink;
-use crate::groups::Groups;
-use crate::reply::Peer;
+use crate::commit_store::groups::Groups;
+use crate::request::reply::Peer;
 use crate::trunk;
 
 /// A relay's end of a trunk: the way up, and what comes down.

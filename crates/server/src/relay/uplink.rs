@@ -25,13 +25,13 @@ use super::Client;
 use super::batches::Batches;
 use super::forwarding::Kept;
 use super::vouched::Vouched;
-use crate::caller::{Caller, PeerId};
-use crate::counters::RELAYED_SNAPSHOTS;
-use crate::expiry;
-use crate::overload::{Backlog, DatabaseQuota, WorkPermit};
+use crate::access::caller::{Caller, PeerId};
+use crate::access::overload::{Backlog, DatabaseQuota, WorkPermit};
+use crate::metrics::counters::RELAYED_SNAPSHOTS;
 use crate::reader::Reader;
-use crate::reply::{Peer, Reply};
 use crate::request::Read;
+use crate::request::expiry;
+use crate::request::reply::{Peer, Reply};
 use crate::served::Served;
 
 /// After this long without an answer, clients are sent elsewhere and the owner is suspected. A client waits as long.

@@ -8,7 +8,7 @@ use pagefold_protocol::{At, Name, recovery, region, storage};
 
 use super::cost::{BROWSING_BYTES, VERIFY_BYTES, WAITING_BYTES};
 use super::{Profile, Wait};
-use crate::{actions, inquiry};
+use crate::{admin::actions, admin::inquiry};
 
 /// The database that a request to any server looks for. Such requests wait in a line of their own.
 pub enum Sought<'a> {

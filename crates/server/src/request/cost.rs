@@ -7,9 +7,9 @@ use pagefold_history::Versions;
 use pagefold_protocol::rows::{Needs, Rows};
 use pagefold_protocol::transaction::{Batch, Commit, Footprint, Lookup};
 
-use crate::overload::Size;
+use crate::access::overload::Size;
 use crate::reader::{MOST_FOUND, OPENING_BYTES};
-use crate::sizes::Sizes;
+use crate::request::sizes::Sizes;
 
 const BYTES_TO_LIST_A_PAGE: u64 = 16;
 /// A commit of more pages is staged, and those are never listed one by one.
@@ -28,6 +28,8 @@ pub const WAITING_BYTES: usize = 32 << 10;
 /// From these sizes on a request is large. A commit's bytes go through the log, which is slower than a socket.
 const LARGE_READ_BYTES: usize = 256 << 10;
 const LARGE_COMMIT_BYTES: usize = 64 << 10;
+/// Below this, a commit costs more for being one than for its bytes.
+const MEDIUM_COMMIT_BYTES: usize = 8 << 10;
 /// What it counts as to find a key in a tree, however short the key is.
 const BYTES_FOR_A_SEARCH: usize = 128;
 
@@ -76,10 +78,10 @@ impl Prices<'_> {
 pub fn size_in_log(commit: &Commit, rows: &Rows) -> Size {
     let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
     let items = rows.ranges.len() + rows.max_rowids.len() + rows.changes.len();
-    if bytes + rows.changed_bytes() + items * BYTES_FOR_A_SEARCH < LARGE_COMMIT_BYTES {
-        Size::Small
-    } else {
-        Size::Large
+    match bytes + rows.changed_bytes() + items * BYTES_FOR_A_SEARCH {
+        ..MEDIUM_COMMIT_BYTES => Size::Small,
+        LARGE_COMMIT_BYTES.. => Size::Large,
+        bytes => Size::Medium(bytes as u32),
     }
 }
 

@@ -6,6 +6,10 @@
 
 mod chores;
 mod cost;
+pub(crate) mod expiry;
+pub(crate) mod refusal;
+pub(crate) mod reply;
+pub(crate) mod sizes;
 mod step;
 
 use pagefold_access::Access;
@@ -14,8 +18,8 @@ use pagefold_protocol::At;
 
 pub use self::chores::Sought;
 pub use self::cost::WAITING_BYTES;
-pub use self::step::{CommitStep, Notice, Read, Step, Turn};
-use crate::overload::{Size, Work};
+pub use self::step::{CommitStep, Notice, Read, Staging, Step, Turn};
+use crate::access::overload::{Size, Work};
 
 /// What a request needs, what it costs, and where it waits.
 #[derive(Clone, Copy)]

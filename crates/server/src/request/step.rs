@@ -19,8 +19,8 @@ use super::cost::{
     size_of_set,
 };
 use super::{Owed, Profile, Wait};
-use crate::expiry::Expiry;
-use crate::overload::{Size, Work};
+use crate::access::overload::{Size, Work};
+use crate::request::expiry::Expiry;
 use crate::served::Served;
 
 /// One step of a transaction.
@@ -61,9 +61,19 @@ pub enum Turn {
 pub enum CommitStep {
     SetAside(PagesWanted),
     Changed(Version, Version),
-    Stage { batch: Batch, bases: Bases, is_new: bool },
+    Stage(Batch, Staging),
     Save { commit: Commit, conditions: Conditions, expiry: Expiry, writer_date: Option<WriterDate> },
     Resolve { id: CommitId, snapshot: Version, epoch: Epoch },
+}
+
+/// What an upload's batches do.
+pub enum Staging {
+    /// They replace pages of one snapshot, which had these contents.
+    Replacing(Bases),
+    /// They have only new pages.
+    Adding,
+    /// They have none, and the last says which pages are freed.
+    Freeing(PageSet),
 }
 
 /// It tells the owner something, and gets no answer.
@@ -212,8 +222,8 @@ impl Step {
                 };
                 (Self::Commit(CommitStep::SetAside(wanted)), profile)
             }
-            Request::Stage(batch) => Self::stage(batch, Bases::default(), false),
-            Request::StageFrom(batch, bases) => Self::stage(batch, bases, false),
+            Request::Stage(batch) => Self::stage(batch, Staging::Replacing(Bases::default())),
+            Request::StageFrom(batch, bases) => Self::stage(batch, Staging::Replacing(bases)),
             Request::CommitFrom(commit, conditions) => Self::save(commit, *conditions, prices),
             Request::CommitBy(commit, conditions, limit) => {
                 Self::save_by(commit, *conditions, Expiry::at(limit), None, prices)
@@ -222,10 +232,11 @@ impl Step {
                 commit,
                 *conditions,
                 Expiry::at(limit),
-                crate::witnesses::received(dated),
+                crate::clocks::witnesses::received(dated),
                 prices,
             ),
-            Request::StageNew(batch) => Self::stage(batch, Bases::default(), true),
+            Request::StageNew(batch) => Self::stage(batch, Staging::Adding),
+            Request::StageFrees(batch, pages) => Self::stage(batch, Staging::Freeing(*pages)),
             Request::Commit(commit) => Self::save(commit, Conditions::default(), prices),
             Request::CommitRows(commit, rows) => {
                 Self::save(commit, Conditions { rows, ..Conditions::default() }, prices)
@@ -268,15 +279,20 @@ impl Step {
         }
     }
 
-    fn stage(batch: Batch, bases: Bases, is_new: bool) -> (Self, Profile) {
+    fn stage(batch: Batch, staging: Staging) -> (Self, Profile) {
+        let more = match &staging {
+            Staging::Replacing(bases) => bases.bytes(),
+            Staging::Adding => 0,
+            Staging::Freeing(pages) => size_of_set(pages),
+        };
         let profile = Profile {
             needs_the_present: true,
             owed: Owed::ToAnyHolder,
-            bytes: size_of_batch(&batch) + bases.bytes(),
+            bytes: size_of_batch(&batch) + more,
             is_timed: false,
             ..ABOUT_A_COMMIT.at(batch.snapshot)
         };
-        (Self::Commit(CommitStep::Stage { batch, bases, is_new }), profile)
+        (Self::Commit(CommitStep::Stage(batch, staging)), profile)
     }
 
     fn save(commit: Commit, conditions: Conditions, prices: Prices) -> (Self, Profile) {

@@ -8,9 +8,9 @@ use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Lookup, Sna
 use pagefold_protocol::{Refusal, trunk};
 
 use super::Served;
-use crate::caller::Caller;
+use crate::access::caller::Caller;
 use crate::reader::GrantedTurn;
-use crate::reply::Reply;
+use crate::request::reply::Reply;
 
 /// What an owner has granted a writer. It has no pages.
 pub enum Decision {
@@ -48,6 +48,11 @@ pub trait Decider: Send + Sync + 'static {
 
     /// Passes on the locks of a writer whose reads have turned out to be stale.
     fn lose(&self, caller: Caller, reason: AbortReason);
+
+    /// Whether it takes a round trip to ask it for a lock.
+    fn is_far(&self) -> bool {
+        false
+    }
 
     /// Sees the answer to a writer's statement, whose pages its commit will need.
     fn note_answer(&self, _: &Answer) {}

@@ -20,11 +20,11 @@ use pagefold_protocol::transaction::Answer;
 
 pub use self::completion::{Asker, Decider, Decision};
 use self::progress::CacheProgress;
+use crate::access::throttle::measure;
+use crate::metrics::traffic::Traffic;
+use crate::metrics::work_time::WorkTime;
 use crate::reader::Reader;
-use crate::reply::Reply;
-use crate::throttle::measure;
-use crate::traffic::Traffic;
-use crate::work_time::WorkTime;
+use crate::request::reply::Reply;
 
 /// What puts an answer together.
 type Work = dyn Future<Output = Result<Answer, Refusal>> + Send;

@@ -2,22 +2,26 @@
 //!
 //! Most steps only want pages, and would otherwise queue behind the commits that are being judged. The sequencer still hears of
 //! each, by a [`Passage`] that nobody waits for. journal/commit-pipeline.md has the measurements.
+//!
+//! A writer that needs pages asks for locks too, since they cost it nothing at an owner. At a relay they cost a trip. So a relay
+//! leaves out those that the writer would not have asked for, had it had the pages. Locks are only advice.
 
 use std::sync::Arc;
 
+use pagefold_format::tree::{self, Direction, WorkBudget};
 use pagefold_format::{PageNo, Version};
-use pagefold_history::{Commit, Versions};
+use pagefold_history::{Commit, Stored, Versions};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::passage::{OpenEntry, Passage};
-use pagefold_protocol::rows::{Acquire, GrantedLocks, Needs};
-use pagefold_protocol::transaction::WriterHints;
+use pagefold_protocol::rows::{Acquire, GrantedLocks, MOST_NEEDS, Need, Needs};
+use pagefold_protocol::transaction::{LockHints, WriterHints};
 
 use super::{Asker, Decider, Decision, Served};
-use crate::caller::Caller;
+use crate::access::caller::Caller;
+use crate::metrics::stages::Stage;
 use crate::reader::snapshot_of;
-use crate::reply::Reply;
 use crate::request::Turn;
-use crate::stages::Stage;
+use crate::request::reply::Reply;
 
 /// A transaction that is validated by rows has read page 1 as a page, and seldom another.
 const MOST_PAGES_READ: u64 = 8;
@@ -39,9 +43,11 @@ impl Served {
         if self.reader.authority().confirm().is_err() {
             return Some((turn, reply));
         }
+        let cached = |page| versions.cached(page, head.version).flatten();
+        let is_spared = |need: &Need| decider.is_far() && is_quiet(need, &entry.lock_hints, cached);
         let (passage, seen, lookups, decision) = match turn {
             Turn::BeginWithRows { seen, writer_hints, lookups, needs }
-                if seen <= head.version && is_plain(writer_hints) && wants_only_pages(&needs) =>
+                if seen <= head.version && is_plain(writer_hints) && wants_only_pages(&needs, is_spared) =>
             {
                 let (lock_hints, validation_mode) =
                     (Some(entry.lock_hints.clone()), Some(entry.validation_mode));
@@ -49,7 +55,9 @@ impl Served {
                 (Passage::Begin, Some(seen), lookups, decision)
             }
             Turn::Acquire(acquire)
-                if is_unscheduled(&acquire, entry) && can_move(&acquire, versions, &head) =>
+                if is_unscheduled(&acquire, entry)
+                    && wants_only_pages(&acquire.needs, is_spared)
+                    && can_move(&acquire, versions, &head) =>
             {
                 let (passage, seen) = (Passage::Statement(class_of(&acquire)), acquire.seen);
                 let decision = Decision::LaterStatement { acquire, newest: Some(snapshot_of(&head)), grant };
@@ -73,8 +81,26 @@ fn is_plain(WriterHints { alone, tentative, losses }: WriterHints) -> bool {
     !alone && !tentative && losses == 0
 }
 
-fn wants_only_pages(needs: &Needs) -> bool {
-    needs.ids.is_empty() && needs.keys.iter().all(|need| need.lock.is_none())
+fn wants_only_pages(needs: &Needs, is_spared: impl Fn(&Need) -> bool) -> bool {
+    needs.ids.is_empty()
+        && needs.keys.iter().take(MOST_NEEDS).all(|need| need.lock.is_none() || is_spared(need))
+}
+
+/// Whether a range starts in a leaf that nobody has written for a while, in a tree whose rows seldom cost an attempt.
+fn is_quiet(
+    Need { tree, range, .. }: &Need,
+    hints: &LockHints,
+    cached: impl Fn(PageNo) -> Option<Stored>,
+) -> bool {
+    let mut leaf_written = None;
+    let read = |page| {
+        let stored = cached(page).ok_or(tree::Error::Missing(page))?;
+        leaf_written = Some(stored.written);
+        Ok(stored.page)
+    };
+    !hints.crowded.contains(&tree.root)
+        && tree.scan(&range.low, Direction::Forward, &mut WorkBudget::TRANSACTION.on(read)).is_ok()
+        && leaf_written.is_some_and(|written| written <= hints.recent)
 }
 
 /// The first tree that a transaction has read or changed, or is about to.
@@ -83,11 +109,10 @@ fn class_of(Acquire { ranges, changed, needs, .. }: &Acquire) -> Option<PageNo> 
     ranges.iter().map(|it| it.tree.root).chain(later).next()
 }
 
-/// Whether the sequencer would neither give a statement anything nor make it wait.
+/// Whether the sequencer would neither give a statement anything unasked nor make it wait.
 fn is_unscheduled(acquire: &Acquire, entry: &OpenEntry) -> bool {
     let is_first = acquire.ranges.is_empty() && acquire.changed.is_empty();
     acquire.losses == 0
-        && wants_only_pages(&acquire.needs)
         && !(is_first && class_of(acquire).is_some_and(|class| entry.limited.contains(&class)))
         && !acquire.ranges.iter().any(|it| entry.costly.contains(&it.tree.root))
 }
@@ -106,4 +131,19 @@ fn can_move(
         && head.shape.page_count <= *ceiling
         && reads.len() <= MOST_PAGES_READ
         && reads.iter().all(|page| written(page).is_some_and(|written| written <= *snapshot))
+}
+
+#[cfg(test)]
+#[test]
+fn a_lock_is_spared_only_on_a_known_leaf_that_has_been_left_alone_in_a_calm_tree() {
+    let (root, mut leaf) = (PageNo(2), vec![0; 512]);
+    (leaf[0], leaf[5]) = (13, 2);
+    let need =
+        Need { tree: tree::BTree::table(root), range: tree::KeyRange::rowid(1), lock: None, leads_to: None };
+    let is_spared = |written: Option<u64>, crowded| {
+        let cached = |_| Some(Stored { written: Version(written?), page: leaf.clone().into() });
+        is_quiet(&need, &LockHints { recent: Version(5), crowded, ..LockHints::default() }, cached)
+    };
+    assert!(is_spared(Some(5), vec![]));
+    assert!(!is_spared(Some(6), vec![]) && !is_spared(None, vec![]) && !is_spared(Some(5), vec![root]));
 }

@@ -11,7 +11,7 @@ use pagefold_format::Version;
 use pagefold_history::SpinThenPark;
 use parking_lot::Mutex;
 
-use crate::caller::{Caller, PeerId};
+use crate::access::caller::{Caller, PeerId};
 
 pub struct CacheProgress {
     is_wanted: AtomicBool,

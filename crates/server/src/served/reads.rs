@@ -6,10 +6,10 @@ use pagefold_format::Version;
 use pagefold_protocol::{At, Handle};
 
 use super::Served;
-use crate::caller::Caller;
-use crate::reply::Reply;
+use crate::access::caller::Caller;
+use crate::metrics::stages::Path;
 use crate::request::Read;
-use crate::stages::Path;
+use crate::request::reply::Reply;
 
 impl Served {
     /// Answers a read, or starts to. It does not wait.

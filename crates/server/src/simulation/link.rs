@@ -9,7 +9,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{NOW, World};
-use crate::reply::Peer;
+use crate::request::reply::Peer;
 
 /// A client waits for one answer at a time, and hangs up if it does not come. What it has sent still arrives.
 pub struct Link {

@@ -20,14 +20,14 @@ use tokio::task::JoinHandle;
 
 use super::stores::Cable;
 use super::{CLIENTS, NOW, Relaying, SERVERS, STEP, World, millis, paused_runtime, step};
-use crate::authorization::Security;
-use crate::groups::{CommitStores, Groups, Host};
-use crate::log::Log;
+use crate::access::authorization::Security;
+use crate::access::overload::AdmissionQueue;
+use crate::commit_store::groups::{CommitStores, Groups, Host};
+use crate::commit_store::log::Log;
 use crate::node::{ClientSession, Node};
-use crate::overload::AdmissionQueue;
 use crate::owner::TurnSettings;
 use crate::ownership::{OwnershipState, RelayCount};
-use crate::reply::Peer;
+use crate::request::reply::Peer;
 
 /// Where the clocks start, in microseconds.
 const DAWN: u64 = 1_800_000_000_000_000;
@@ -120,7 +120,7 @@ impl Machine {
         if self.runtime.is_none() {
             self.start();
         }
-        crate::expiry::SIMULATED.set(Some(self.wiring().reading()));
+        crate::request::expiry::SIMULATED.set(Some(self.wiring().reading()));
         // Its timers run up to a twentieth fast, as a real crystal never would.
         let tick = NOW.get().div_duration_f64(STEP).round() as usize;
         let steps = if tick % 40 < self.number { 2 } else { 1 };

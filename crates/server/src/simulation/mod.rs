@@ -28,7 +28,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::machine::{Machine, Wiring};
 use self::record::Record;
-use crate::keys::{MARKER, Marker, Records, Upgrade};
+use crate::commit_store::keys::{MARKER, Marker, Records, Upgrade};
 
 const STEP: Duration = Duration::from_millis(5);
 const SERVERS: usize = 3;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::machine::Wiring;
 use super::{NOW, World};
-use crate::keys::MARKER;
+use crate::commit_store::keys::MARKER;
 
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 

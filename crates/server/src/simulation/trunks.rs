@@ -14,11 +14,11 @@ use tokio::time::{interval, sleep, sleep_until};
 
 use super::machine::Wiring;
 use super::{NOW, Relaying, World, millis};
-use crate::authorization::Security;
+use crate::access::authorization::Security;
+use crate::access::overload::AdmissionQueue;
 use crate::node::Node;
-use crate::overload::AdmissionQueue;
 use crate::relay::{Dial, TrunkEnd};
-use crate::reply::Peer;
+use crate::request::reply::Peer;
 use crate::trunk::OwnerEnd;
 
 type Pipe = (UnboundedSender<Vec<u8>>, UnboundedReceiver<Vec<u8>>);

@@ -7,12 +7,12 @@ use pagefold_protocol::trunk::{ClientNo, Decision, Down, Precheck};
 use parking_lot::Mutex;
 
 use super::Trunk;
-use crate::reply::Peer;
+use crate::request::reply::Peer;
 
 pub struct RelayedClient {
     trunk: Arc<Trunk>,
     number: ClientNo,
-    /// What came with the request in hand, until that has its [`Reply`](crate::reply::Reply).
+    /// What came with the request in hand, until that has its [`Reply`](crate::request::reply::Reply).
     pub precheck: Mutex<Option<Box<Precheck>>>,
 }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::Duration;
 
 use pagefold_format::DatabaseId;
 use pagefold_history::Commit;
@@ -11,19 +10,17 @@ use pagefold_protocol::frame::{self, Frame};
 use pagefold_protocol::trunk::{Ask, Attachment, ClientNo, Down, Precheck, Up, Vouch};
 use pagefold_protocol::{ProtocolVersion, Refusal, Request};
 
+use super::gap::gap;
 use super::{RelayedClient, Trunk};
-use crate::authorization::Security;
-use crate::caller::Caller;
-use crate::expiry;
+use crate::access::authorization::Security;
+use crate::access::caller::Caller;
+use crate::access::overload::AdmissionQueue;
 use crate::node::{ClientSession, Node};
-use crate::overload::AdmissionQueue;
-use crate::owner_table::OwnerEntry;
+use crate::ownership::owner_table::OwnerEntry;
 use crate::reader::snapshot_of;
-use crate::reply::{Peer, Reply};
+use crate::request::expiry;
+use crate::request::reply::{Peer, Reply};
 use crate::served::Decider;
-
-/// The least time between two batches, from all of an owner's relays together. Each costs it a read and a write.
-const BATCH_EVERY: Duration = Duration::from_micros(500);
 
 /// One relay, as its owner knows it. Dropping it ends the trunk, and tells the owner that the relay's clients have gone.
 pub struct OwnerEnd {
@@ -35,6 +32,8 @@ pub struct OwnerEnd {
     clients: BTreeMap<ClientNo, Client>,
     /// The sequence number of the last manifest that it was sent.
     manifest: Option<u64>,
+    /// How many this server has. It is one in a simulation, which must replay anywhere.
+    pub cores: usize,
 }
 
 struct Client {
@@ -75,7 +74,16 @@ impl OwnerEnd {
                 trunk.flush();
                 entry.owner.trunks.warmth.preload(entry.owner.history().versions());
                 let (node, clients) = (node.clone(), BTreeMap::new());
-                Some(Self { node, admission_queue, security, entry, trunk, clients, manifest: None })
+                Some(Self {
+                    node,
+                    admission_queue,
+                    security,
+                    entry,
+                    trunk,
+                    clients,
+                    manifest: None,
+                    cores: 1,
+                })
             }
             Err(why) => {
                 wire.send(&frame::encode(frame::ONE_WAY, &Down::Detached(why)).expect("it fits in a frame"));
@@ -110,7 +118,7 @@ impl OwnerEnd {
                 let peer = RelayedClient::new(self.trunk.clone(), client);
                 let queue = self.admission_queue.clone();
                 let mut session = ClientSession::new(self.node.clone(), peer.clone(), queue, &self.security);
-                session.process = process;
+                (session.process, session.sole_owner) = (process, Some(self.entry.clone()));
                 token.into_iter().for_each(|token| session.authorization.show(token, &self.node.tenants));
                 self.clients.insert(client, Client { session, peer, version });
             }
@@ -173,7 +181,7 @@ impl OwnerEnd {
         let head = head.inspect_err(|refusal| owner.heed(refusal))?;
         Ok(Vouch {
             head,
-            gap: BATCH_EVERY * owner.trunks.count() as u32,
+            gap: gap(owner.trunks.count(), self.cores),
             stopwatch: expiry::reading(),
             entry: owner.open_entry(),
             wants_pages: owner.trunks.warmth.wants_pages(),
@@ -194,6 +202,7 @@ impl OwnerEnd {
         if self.entry.owner.is_stopped() {
             return self.trunk.end(Refusal::NotOwner);
         }
+        self.entry.owner.trunks.warmth.preload(self.entry.owner.history().versions());
         let has_ended = |_: &ClientNo, Client { session, .. }: &mut Client| {
             session.authorization.grant(&self.node.tenants).is_err()
                 && !(session.authorization.grant_in_overtime().is_some() && session.has_reservation())

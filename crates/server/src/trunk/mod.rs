@@ -5,6 +5,7 @@
 
 mod client;
 mod end;
+mod gap;
 mod jobs;
 pub mod proof;
 mod queue;

@@ -9,9 +9,9 @@ use std::io;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
 
-use crate::contact::Secret;
-use crate::groups::Group;
-use crate::keys::Key;
+use crate::commit_store::groups::Group;
+use crate::commit_store::keys::Key;
+use crate::provenance::contact::Secret;
 
 /// A trunk's first bytes. To a server that has no relays, they name a framing that it lacks.
 pub const MAGIC: [u8; 9] = *b"pagefoldT";

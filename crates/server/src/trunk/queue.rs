@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::jobs::OpenJobs;
-use crate::reply::Peer;
+use crate::request::reply::Peer;
 
 /// No larger buffer is kept from one write to the next.
 const LARGEST_KEPT: usize = 256 << 10;

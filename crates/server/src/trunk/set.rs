@@ -12,8 +12,8 @@ use tokio::sync::OnceCell;
 
 use super::Trunk;
 use super::warmth::Warmth;
-use crate::contact::Secret;
-use crate::reply::Peer;
+use crate::provenance::contact::Secret;
+use crate::request::reply::Peer;
 
 pub struct Trunks {
     state: Mutex<State>,

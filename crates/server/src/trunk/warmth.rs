@@ -3,18 +3,19 @@
 //! Without relays, a commit's pages are there because its writer has just been sent them. Otherwise each miss would come in the
 //! commit's turn, where those behind it in a table with exact ids wait too.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Once};
 
 use pagefold_format::PageNo;
-use pagefold_history::{Versions, in_spare_time};
-use tokio::sync::Semaphore;
+use pagefold_history::{Preload, Preloaded, Versions, in_spare_time};
+use tokio::sync::{Mutex, Semaphore};
 
 /// With so many reads under way, more are left until their commits need them.
 const MOST_READS: usize = 64;
 
 pub struct Warmth {
-    preloading: Once,
+    /// Locked while a task is at it.
+    preload: Arc<Mutex<Preload>>,
     is_preloaded: AtomicBool,
     reads: Arc<Semaphore>,
 }
@@ -22,7 +23,7 @@ pub struct Warmth {
 impl Warmth {
     pub fn new() -> Arc<Self> {
         let reads = Arc::new(Semaphore::new(MOST_READS));
-        Arc::new(Self { preloading: Once::new(), is_preloaded: false.into(), reads })
+        Arc::new(Self { preload: Arc::default(), is_preloaded: false.into(), reads })
     }
 
     /// Whether relays should say which pages their writers use.
@@ -30,22 +31,20 @@ impl Warmth {
         !self.is_preloaded.load(Relaxed)
     }
 
-    /// Starts to read all of a small database, if that has not been done.
+    /// Starts to read what is missing of a small database, unless that is under way. Call it every second.
     pub fn preload(self: &Arc<Self>, versions: &Arc<Versions>) {
+        let Ok(mut preload) = self.preload.clone().try_lock_owned() else { return };
         let (this, versions) = (Arc::downgrade(self), Arc::downgrade(versions));
-        let preload = async move {
-            let mut next = PageNo::FIRST;
+        tokio::spawn(in_spare_time(Arc::new(|| 0.0), async move {
             while let Some((this, versions)) = this.upgrade().zip(versions.upgrade()) {
-                match versions.preload_from(next).await {
-                    Ok(Some(rest)) => next = rest,
-                    outcome => {
-                        return this.is_preloaded.store(outcome.is_ok() && versions.is_small(), Relaxed);
-                    }
+                let outcome = preload.step(&versions).await;
+                this.is_preloaded.store(matches!(outcome, Ok(Preloaded::All)), Relaxed);
+                if !matches!(outcome, Ok(Preloaded::Part)) {
+                    return;
                 }
                 tokio::task::yield_now().await;
             }
-        };
-        self.preloading.call_once(|| drop(tokio::spawn(in_spare_time(Arc::new(|| 0.0), preload))));
+        }));
     }
 
     /// Starts to read those of some pages that are not in memory.

@@ -323,6 +323,9 @@ impl Database {
             self.connection.make_exclusive(false, &mut self.waiter)?;
         }
         self.mailbox.set_padded(self.connection.is_padded());
+        if !self.host.is_some_and(|host| host.running().any(Statement::begins)) {
+            self.connection.note_unannounced_write();
+        }
         self.connection.begin_write().map(|()| needs_lock)
     }
 

@@ -19,15 +19,17 @@ use crate::api::Api;
 use crate::{ffi, query};
 
 /// A program that takes more memory than this, some 8,000 instructions, is not worth a dry run.
-const FOR_DRY_RUN: Limits = Limits { listing: 640 << 10, value: LONGEST_VALUE };
+const FOR_DRY_RUN: Limits = Limits { listing: 640 << 10, value: LONGEST_VALUE, is_advice: false };
 /// A scout's may have a list of as many values as SQLite can bind, or one text that holds them all.
-const FOR_SCOUT: Limits = Limits { listing: 16 << 20, value: 4 << 20 };
+const FOR_SCOUT: Limits = Limits { listing: 16 << 20, value: 4 << 20, is_advice: true };
 
 /// The most bytes in a listing, and in a literal that it does not take for unknown.
 #[derive(Clone, Copy)]
 struct Limits {
     listing: usize,
     value: usize,
+    /// Whether a function of any number of arguments is listed with as many as its call seems to have.
+    is_advice: bool,
 }
 
 /// Its program where nothing is attached. It opens `main` for writing, and then `temp` if that exists.
@@ -479,8 +481,11 @@ impl Reader<'_> {
                 }
                 (Some(P4Type::CollSeq), _) => P4::Collation(self.layout.collation(pointer.cast())),
                 (Some(P4Type::KeyInfo), _) => self.key(pointer.cast()),
-                (Some(P4Type::FuncDef), _) => self.function(pointer.cast()),
-                (Some(P4Type::FuncCtx), _) => self.function((*pointer.cast::<Context>()).function),
+                (Some(P4Type::FuncDef), _) => self.function(pointer.cast(), None),
+                (Some(P4Type::FuncCtx), _) => {
+                    let call = pointer.cast::<Context>();
+                    self.function((*call).function, self.limits.is_advice.then(|| (*call).count))
+                }
                 (Some(P4Type::IntArray), _) => {
                     let count = pointer.cast::<u32>();
                     P4::Integers(self.copy(slice::from_raw_parts(count.add(1), *count as usize)))
@@ -541,7 +546,7 @@ impl Reader<'_> {
         P4::Key(columns)
     }
 
-    unsafe fn function(&mut self, function: *const FuncDef) -> P4 {
+    unsafe fn function(&mut self, function: *const FuncDef, count: Option<u8>) -> P4 {
         // SAFETY: a function lasts as long as its connection.
         let (name, arguments, flags) =
             unsafe { (CStr::from_ptr((*function).name), (*function).arguments, (*function).flags) };
@@ -552,7 +557,7 @@ impl Reader<'_> {
             (0, 1..) => Origin::Deterministic,
             (0, 0) => Origin::Arbitrary,
         };
-        let arguments = i8::try_from(arguments).ok().map(i8::unsigned_abs);
+        let arguments = i8::try_from(arguments).ok().map(i8::unsigned_abs).or(count);
         self.bytes += name.count_bytes();
         P4::Function(Function { name: name.to_string_lossy().to_ascii_lowercase(), arguments, origin })
     }

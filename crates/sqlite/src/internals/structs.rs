@@ -124,6 +124,11 @@ pub struct Module {
 pub struct Context {
     _result: Pointer,
     pub function: *const FuncDef,
+    _state: [Pointer; 2],
+    _address_and_error: [c_int; 2],
+    _flags: [u8; 2],
+    /// How many arguments this call has. No proof covers it, so it is only for advice. Every version's struct goes beyond it.
+    pub count: u8,
 }
 
 #[repr(C)]

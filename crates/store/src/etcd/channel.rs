@@ -20,20 +20,24 @@ use tokio_rustls::TlsConnector;
 use url::Url;
 
 use super::connection::{Connection, Sender};
+use super::funnel::Entrance;
 use super::tls::Credentials;
 use super::wire::{Request, StatusRequest};
 use crate::{StoreError, names};
 
 /// For TCP alone. The kernel answers that, however busy etcd is.
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+pub const CALL_LIMIT: Duration = Duration::from_secs(10);
 const METRICS_LIMIT: Duration = Duration::from_secs(5);
 const USUAL_MEMBERS: usize = 3;
-const WINDOW_BYTES: u32 = 16 << 20;
+pub const WINDOW_BYTES: u32 = 16 << 20;
 /// A flag for compression, then the message's length.
-const PREFIX_BYTES: usize = 5;
+pub const PREFIX_BYTES: usize = 5;
+/// The status with which a funnel says that it has not passed a request on. gRPC has no such one.
+pub const NOT_SENT: &str = "100";
 
 /// How far a failed call got.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Failure {
     /// The request never left.
     #[error("{0}")]
@@ -64,6 +68,7 @@ pub struct Channel {
     place: usize,
     tls: Option<Tls>,
     connection: Arc<Connection>,
+    pub entrance: Option<Arc<Entrance>>,
 }
 
 struct Tls {
@@ -86,7 +91,7 @@ impl Tls {
     }
 }
 
-trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 impl Channel {
@@ -104,15 +109,29 @@ impl Channel {
             }
             _ => return Err(malformed()),
         };
-        Ok(Self { address: format!("{host}:{port}"), place: 0, tls, connection: Connection::new() })
+        Ok(Self {
+            address: format!("{host}:{port}"),
+            place: 0,
+            tls,
+            connection: Connection::new(),
+            entrance: None,
+        })
     }
 
     /// One for each member. A lone name stands for a whole group, with a member at each of its addresses.
-    pub fn for_group(urls: &str, credentials: &Credentials) -> Result<Vec<Arc<Self>>, StoreError> {
+    pub fn for_group(
+        urls: &str,
+        funnels: &str,
+        credentials: &Credentials,
+    ) -> Result<Vec<Arc<Self>>, StoreError> {
         let is_lone_name = !urls.contains(',') && Url::parse(urls).is_ok_and(|url| url.domain().is_some());
         let places = 0..if is_lone_name { USUAL_MEMBERS } else { 1 };
         let members = urls.split(',').flat_map(|url| places.clone().map(move |place| (url.trim(), place)));
-        members.map(|(url, place)| Ok(Arc::new(Self { place, ..Self::new(url, credentials)? }))).collect()
+        let channel = |(url, place)| {
+            let entrance = Entrance::among(funnels, url, credentials)?;
+            Ok(Arc::new(Self { place, entrance, ..Self::new(url, credentials)? }))
+        };
+        members.map(channel).collect()
     }
 
     /// The answer to a request for `/metrics`, which etcd serves on the same port, but only over HTTP/1.
@@ -130,13 +149,48 @@ impl Channel {
         Ok(String::from_utf8_lossy(&answer).into())
     }
 
+    /// Calls with a limit on the wait, through the member's funnel if it has one and its group is known.
+    pub async fn call_in<R: Request>(
+        self: &Arc<Self>,
+        group: Option<u64>,
+        limit: Duration,
+        request: &R,
+    ) -> Result<R::Response, Failure> {
+        let call = async {
+            if let Some((entrance, group)) = self.entrance.as_ref().zip(group)
+                && let Some((txn, read)) = request.as_txn()
+                && let Some(outcome) = entrance.call(self, group, &txn).await
+            {
+                return read(outcome?).ok_or_else(|| self.in_doubt("the answer was cut short"));
+            }
+            self.call(request).await
+        };
+        timeout(limit, call).await.unwrap_or_else(|_| Err(self.abandon("no answer in time")))
+    }
+
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Response, Failure> {
+        self.call_with(&[], request).await
+    }
+
+    pub async fn call_with<R: Request>(
+        &self,
+        headers: &[(&'static str, u64)],
+        request: &R,
+    ) -> Result<R::Response, Failure> {
+        tracing::trace!(
+            to = %self.address,
+            method = %R::METHOD,
+            key = %request.as_txn().map_or_else(String::new, |(it, _)| it.first_key().escape_ascii().to_string()),
+        );
         let connect = || {
             let socket = self.open("h2");
             async move { handshake(socket.await?).await }
         };
         let sender = self.connection.ready(connect).await.map_err(|e| Failure::NotSent(self.explain(e)))?;
-        let head = self.head::<R>().map_err(|e| Failure::Rejected(self.explain(e)))?;
+        let mut head = self.head::<R>().map_err(|e| Failure::Rejected(self.explain(e)))?;
+        for (name, number) in headers {
+            head.headers_mut().insert(*name, (*number).into());
+        }
         let response = send(sender, head, request).map_err(|e| self.in_doubt(e))?;
 
         let (head, mut body) = response.await.map_err(|e| self.in_doubt(e))?.into_parts();
@@ -208,6 +262,7 @@ impl Channel {
         let message = field("grpc-message").unwrap_or("the answer is not gRPC");
         match field("grpc-status") {
             Some("0") => Ok(()),
+            Some(NOT_SENT) => Err(Failure::NotSent(self.explain(message))),
             // Invalid argument, permission denied, unauthenticated. "Out of space" is not among them:
             // etcd applies the write that crosses its quota, and then reports an error.
             Some("3" | "7" | "16") => Err(Failure::Rejected(
@@ -248,7 +303,7 @@ fn send(
     Ok(response)
 }
 
-fn frame(message: &impl Message) -> Bytes {
+pub fn frame(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
     let mut framed = BytesMut::with_capacity(PREFIX_BYTES + length);
     framed.put_u8(0);

@@ -25,7 +25,7 @@ pub fn scan(
     let ask = |number: usize| {
         let (request, heard) = (request.clone(), heard.clone());
         async move {
-            let found = listed[number].call_within(limit, &request).await?;
+            let found = listed[number].call_in(kinship.ours(), limit, &request).await?;
             kinship.settle(listed).await?;
             kinship.check(number, &listed[number], found.header.as_ref()).map_err(StoreError::Refused)?;
             let is_new = heard.lock().insert(found.header.map_or(0, |it| it.member_id));

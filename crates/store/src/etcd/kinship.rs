@@ -11,13 +11,14 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::channel::{Channel, Failure};
+use super::memo::Memo;
 use super::wire::{MemberListRequest, ResponseHeader, StatusRequest};
 
 const TO_ANSWER: Duration = Duration::from_millis(750);
 
 pub struct Kinship {
-    /// Whether a lone member that answers could be a stranger. A supervisor sees to it that its own are not.
-    distrusts_minority: bool,
+    /// Present if a lone member that answers could be a stranger. A supervisor sees to it that its own are not.
+    pub memo: Option<Memo>,
     known: Mutex<Known>,
 }
 
@@ -28,8 +29,8 @@ struct Known {
 }
 
 impl Kinship {
-    pub fn new(urls: usize, distrusts_minority: bool) -> Arc<Self> {
-        Arc::new(Self { distrusts_minority, known: Known { heard: vec![None; urls], ours: None }.into() })
+    pub fn new(urls: usize, memo: Option<Memo>) -> Arc<Self> {
+        Arc::new(Self { memo, known: Known { heard: vec![None; urls], ours: None }.into() })
     }
 
     /// Takes note of an answer from a member, and fails unless that is of our group.
@@ -79,7 +80,7 @@ impl Kinship {
             Some((group, _)) if groups.iter().any(|(other, _)| other != group) => {
                 "etcd's URLs lead to members of different groups; list only those of this cluster's".into()
             }
-            Some((group, member)) if !self.distrusts_minority || has_most_of(member, members).await => {
+            Some((group, member)) if self.trusts(member, members).await => {
                 self.known.lock().ours.get_or_insert(*group);
                 return Ok(());
             }
@@ -94,6 +95,13 @@ impl Kinship {
             }
         };
         Err(Failure::NotSent(why))
+    }
+
+    /// Whether to go by a member, though no more than half of the URLs have answered.
+    async fn trusts(&self, member: &Channel, listed: &[Arc<Channel>]) -> bool {
+        let Some(memo) = &self.memo else { return true };
+        has_most_of(member, listed).await
+            || member.call_within(TO_ANSWER, &memo.question()).await.is_ok_and(|it| memo.fits(listed, &it))
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::backoff::Backoff;
-use super::channel::{Channel, Failure};
+use super::channel::{CALL_LIMIT, Channel, Failure};
 use super::kinship::Kinship;
 use super::wire::{Request, ResponseHeader, StatusRequest};
 
@@ -26,7 +26,6 @@ const LONGEST_POLL: Duration = Duration::from_millis(640);
 const SEARCH_LIMIT: Duration = Duration::from_millis(1500);
 /// A member that says nothing at all for this long is taken to be cut off from us.
 const SILENCE_LIMIT: Duration = Duration::from_secs(2);
-const CALL_LIMIT: Duration = Duration::from_secs(10);
 const DETOUR_RECHECK: Duration = Duration::from_secs(5);
 
 /// Where calls go.
@@ -125,7 +124,7 @@ impl Leader {
         let channel = &self.members[route.member];
         let outcome = tokio::select! {
             biased;
-            outcome = channel.call_within(CALL_LIMIT, request) => outcome,
+            outcome = channel.call_in(self.kinship.ours(), CALL_LIMIT, request) => outcome,
             why = self.hopeless(route) => Err(channel.abandon(why)),
         };
         if outcome.is_err() {

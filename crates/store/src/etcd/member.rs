@@ -146,8 +146,13 @@ impl MemberClient {
 
     /// Asks whether the member believes that it leads.
     pub async fn leads(&self) -> Result<bool, StoreError> {
+        Ok(self.committed_as_leader().await?.is_some())
+    }
+
+    /// If the member believes that it leads, the index of the last entry that it has committed.
+    pub async fn committed_as_leader(&self) -> Result<Option<u64>, StoreError> {
         let status = self.call(StatusRequest {}).await?;
-        Ok(status.header.is_some_and(|header| header.member_id == status.leader))
+        Ok(status.header.filter(|header| header.member_id == status.leader).map(|_| status.raft_index))
     }
 
     /// Has this member, which must lead, hand over to another voter. It goes on leading if that one can't catch up.

@@ -4,9 +4,11 @@ mod backoff;
 mod channel;
 mod connection;
 mod each_member;
+mod funnel;
 mod kinship;
 mod leader;
 mod member;
+mod memo;
 #[cfg(test)]
 mod overload_tests;
 mod queue;
@@ -26,9 +28,11 @@ use futures::future::join_all;
 use futures::stream::BoxStream;
 
 use self::channel::{Channel, Failure};
+pub use self::funnel::{FUNNELS, Funnel};
 use self::kinship::Kinship;
 use self::leader::Leader;
 pub use self::member::{MAX_REQUEST_BYTES, MemberClient, Metrics, Size, entry_deletes};
+pub use self::memo::Memo;
 use self::queue::ReadQueue;
 pub use self::room::{QUOTA_BYTES, Room};
 pub use self::tls::Credentials;
@@ -43,6 +47,8 @@ use crate::commit::{CommitStore, Entries, Guard, Op, StoreError, Write, check_wr
 /// How long one particular member may take over a scan of keys, and over one of values.
 const KEYS_LIMIT: Duration = Duration::from_secs(1);
 const VALUES_LIMIT: Duration = Duration::from_secs(10);
+/// What etcd takes by default.
+const READS_IN_A_CALL: usize = 128;
 
 /// The etcd engine.
 ///
@@ -66,19 +72,26 @@ impl Etcd {
 
     /// The same, with credentials from elsewhere.
     pub fn with_credentials(urls: &str, credentials: &Credentials) -> Result<Self, StoreError> {
-        let members = Channel::for_group(urls, credentials)?;
-        let kinship = Kinship::new(members.len(), false);
+        Self::with_funnels(urls, "", credentials)
+    }
+
+    /// The same, with a list such as [`FUNNELS`] has.
+    pub fn with_funnels(urls: &str, funnels: &str, credentials: &Credentials) -> Result<Self, StoreError> {
+        let members = Channel::for_group(urls, funnels, credentials)?;
+        let kinship = Kinship::new(members.len(), None);
         Ok(Self::led_by(Leader::new(members, kinship), credentials))
     }
 
-    /// Several clients of one group, each with connections of its own.
+    /// Several clients of one group, each with connections of its own. They use the [`FUNNELS`] of the environment.
     ///
-    /// Unless supervisors run the group, they begin only once it has answered at most of the URLs, or counts those as its own.
-    pub fn several<const N: usize>(urls: &str, is_supervised: bool) -> Result<[Self; N], StoreError> {
-        let credentials = Credentials::from_env();
-        let mut all =
-            (0..N).map(|_| Channel::for_group(urls, &credentials)).collect::<Result<Vec<_>, _>>()?;
-        let kinship = Kinship::new(all[0].len(), !is_supervised);
+    /// With a `memo`, they begin only once it has answered at most of the URLs, counts those as its own, or fits that.
+    /// A group that supervisors run needs none.
+    pub fn several<const N: usize>(urls: &str, memo: Option<Memo>) -> Result<[Self; N], StoreError> {
+        let (credentials, funnels) = (Credentials::from_env(), std::env::var(FUNNELS).unwrap_or_default());
+        let mut all = (0..N)
+            .map(|_| Channel::for_group(urls, &funnels, &credentials))
+            .collect::<Result<Vec<_>, _>>()?;
+        let kinship = Kinship::new(all[0].len(), memo);
         Ok(std::array::from_fn(|_| Self::led_by(Leader::new(all.remove(0), kinship.clone()), &credentials)))
     }
 
@@ -90,6 +103,13 @@ impl Etcd {
             room: None,
             credentials: credentials.clone(),
         }
+    }
+
+    /// Writes its [`Memo`], if it has one, for the next start.
+    pub async fn leave_memo(&self) -> Result<(), StoreError> {
+        let Some(memo) = &self.leader.kinship().memo else { return Ok(()) };
+        let answer = self.leader.call(&memo.question()).await?;
+        memo.write(self.leader.members(), &answer).map_err(|error| StoreError::Refused(error.to_string()))
     }
 
     /// Has its writes counted against the group's room.
@@ -204,6 +224,21 @@ impl CommitStore for Etcd {
         let Some(request) = scan_request(range, limit) else { return Ok(Vec::new()) };
         let found = self.read(RangeRequest { keys_only: true, ..request }).await?;
         Ok(found.into_iter().map(|entry| entry.key).collect())
+    }
+
+    async fn have_keys(&self, ranges: Vec<Range<Bytes>>) -> Result<Vec<bool>, StoreError> {
+        let mut found = vec![false; ranges.len()];
+        let read =
+            |(place, range)| Some((place, RangeRequest { keys_only: true, ..scan_request(range, 1)? }));
+        let reads = Vec::from_iter(ranges.into_iter().enumerate().filter_map(read));
+        for reads in reads.chunks(READS_IN_A_CALL) {
+            let answer =
+                self.leader.call(&TxnRequest::of_reads(reads.iter().map(|(_, it)| it.clone()))).await?;
+            for ((place, _), op) in reads.iter().zip(answer.responses) {
+                found[*place] = op.range.is_some_and(|it| !it.kvs.is_empty());
+            }
+        }
+        Ok(found)
     }
 
     fn scan_replicas(

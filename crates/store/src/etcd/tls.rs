@@ -1,12 +1,15 @@
 //! Whom to trust, and who we are, when etcd's URLs begin with `https://`.
 
 use std::error::Error;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use pagefold_access::Authorities;
-use rustls::ClientConfig;
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::StoreError;
 
@@ -43,22 +46,44 @@ impl Credentials {
 
     /// What the files say now.
     pub(super) fn read(&self) -> Result<ClientConfig, StoreError> {
-        self.config().map_err(|why| {
-            StoreError::Refused(format!(
-                "cannot use TLS to etcd: {why}; check {AUTHORITY}, {CERTIFICATE} and {KEY}"
-            ))
-        })
+        self.config().map_err(unusable)
+    }
+
+    /// What it takes to serve those who have a certificate of the same authority. `None` if there is no file at all.
+    pub(super) fn for_server(&self) -> Result<Option<ServerConfig>, StoreError> {
+        match (&self.authority, &self.certificate, &self.key) {
+            (None, None, None) => Ok(None),
+            (Some(authority), Some(ours), Some(key)) => server_config(authority, ours, key).map(Some),
+            _ => Err("an authority, a certificate and its key go together".into()),
+        }
+        .map_err(unusable)
     }
 
     fn config(&self) -> Result<ClientConfig, Box<dyn Error>> {
-        let read = |path| CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>();
         let config = Authorities::new(self.authority.as_deref())?.client(rustls::DEFAULT_VERSIONS);
         Ok(match (&self.certificate, &self.key) {
             (Some(ours), Some(key)) => {
-                config.with_client_auth_cert(read(ours)?, PrivateKeyDer::from_pem_file(key)?)?
+                config.with_client_auth_cert(certificates(ours)?, PrivateKeyDer::from_pem_file(key)?)?
             }
             (None, None) => config.with_no_client_auth(),
             _ => return Err("a certificate and its key go together".into()),
         })
     }
+}
+
+fn server_config(authority: &Path, ours: &Path, key: &Path) -> Result<ServerConfig, Box<dyn Error>> {
+    let (provider, mut roots) = (Arc::new(aws_lc_rs::default_provider()), RootCertStore::empty());
+    certificates(authority)?.into_iter().try_for_each(|it| roots.add(it))?;
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+    let config = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    let config = config.with_client_cert_verifier(verifier);
+    Ok(config.with_single_cert(certificates(ours)?, PrivateKeyDer::from_pem_file(key)?)?)
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Box<dyn Error>> {
+    Ok(CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?)
+}
+
+fn unusable(why: Box<dyn Error>) -> StoreError {
+    StoreError::Refused(format!("cannot use TLS to etcd: {why}; check {AUTHORITY}, {CERTIFICATE} and {KEY}"))
 }

@@ -3,6 +3,8 @@
 //! Names and tags are those of etcd's `rpc.proto`. A `oneof` is written as optional fields, which
 //! have the same encoding.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use prost::Message;
 
@@ -10,6 +12,33 @@ use prost::Message;
 pub trait Request: Message {
     const METHOD: &str;
     type Response: Message + Default;
+
+    /// The transaction that does the same, if there is one, and how to read its answer.
+    fn as_txn(&self) -> Option<(Cow<'_, TxnRequest>, Reading<Self::Response>)> {
+        None
+    }
+}
+
+pub type Reading<T> = fn(TxnResponse) -> Option<T>;
+
+impl Request for RangeRequest {
+    const METHOD: &str = "/etcdserverpb.KV/Range";
+    type Response = RangeResponse;
+
+    fn as_txn(&self) -> Option<(Cow<'_, TxnRequest>, Reading<RangeResponse>)> {
+        let read =
+            |mut it: TxnResponse| Some(RangeResponse { header: it.header, ..it.responses.pop()?.range? });
+        Some((Cow::Owned(TxnRequest::of_reads([self.clone()])), read))
+    }
+}
+
+impl Request for TxnRequest {
+    const METHOD: &str = "/etcdserverpb.KV/Txn";
+    type Response = TxnResponse;
+
+    fn as_txn(&self) -> Option<(Cow<'_, TxnRequest>, Reading<TxnResponse>)> {
+        Some((Cow::Borrowed(self), Some))
+    }
 }
 
 macro_rules! methods {
@@ -22,8 +51,6 @@ macro_rules! methods {
 }
 
 methods! {
-    "KV/Range": RangeRequest => RangeResponse,
-    "KV/Txn": TxnRequest => TxnResponse,
     "Maintenance/Status": StatusRequest => StatusResponse,
     "Maintenance/Alarm": AlarmRequest => AlarmResponse,
     "Maintenance/Defragment": DefragmentRequest => (),
@@ -36,7 +63,7 @@ methods! {
     "Cluster/MemberPromote": MemberPromoteRequest => (),
 }
 
-#[derive(Message)]
+#[derive(Clone, Copy, Message)]
 pub struct ResponseHeader {
     #[prost(uint64, tag = 1)]
     pub cluster_id: u64,
@@ -81,7 +108,7 @@ pub struct RangeResponse {
     pub kvs: Vec<KeyValue>,
 }
 
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct PutRequest {
     #[prost(bytes = "bytes", tag = 1)]
     pub key: Bytes,
@@ -89,7 +116,7 @@ pub struct PutRequest {
     pub value: Bytes,
 }
 
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct DeleteRangeRequest {
     #[prost(bytes = "bytes", tag = 1)]
     pub key: Bytes,
@@ -98,7 +125,7 @@ pub struct DeleteRangeRequest {
 }
 
 /// Compares for equality, which is the default.
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct Compare {
     #[prost(int32, tag = 2)]
     pub target: i32,
@@ -115,8 +142,10 @@ impl Compare {
     pub const VALUE: i32 = 3;
 }
 
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct RequestOp {
+    #[prost(message, optional, tag = 1)]
+    pub range: Option<RangeRequest>,
     #[prost(message, optional, tag = 2)]
     pub put: Option<PutRequest>,
     #[prost(message, optional, tag = 3)]
@@ -127,16 +156,36 @@ pub struct RequestOp {
 
 #[derive(Message)]
 pub struct ResponseOp {
+    #[prost(message, optional, tag = 1)]
+    pub range: Option<RangeResponse>,
     #[prost(message, optional, tag = 4)]
     pub txn: Option<TxnResponse>,
 }
 
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct TxnRequest {
     #[prost(message, repeated, tag = 1)]
     pub compare: Vec<Compare>,
     #[prost(message, repeated, tag = 2)]
     pub success: Vec<RequestOp>,
+}
+
+impl TxnRequest {
+    pub fn of_reads(reads: impl IntoIterator<Item = RangeRequest>) -> Self {
+        let op = |read| RequestOp { range: Some(read), ..Default::default() };
+        Self { compare: Vec::new(), success: reads.into_iter().map(op).collect() }
+    }
+
+    /// The first key that it reads or changes, or an empty one.
+    pub fn first_key(&self) -> &[u8] {
+        match self.success.first() {
+            Some(RequestOp { range: Some(RangeRequest { key, .. }), .. })
+            | Some(RequestOp { put: Some(PutRequest { key, .. }), .. })
+            | Some(RequestOp { delete_range: Some(DeleteRangeRequest { key, .. }), .. }) => key,
+            Some(RequestOp { txn: Some(nested), .. }) => nested.first_key(),
+            _ => &[],
+        }
+    }
 }
 
 #[derive(Message)]

@@ -13,7 +13,7 @@ use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{BATCH_BYTES, BATCH_PAGES, Footprint, MOST_CELLS, Snapshot};
 
 pub use self::conversion::Conversion;
-pub use self::index_build::{EntryMaker, IndexBuild, IndexCommit};
+pub use self::index_build::{EntryMaker, IndexBuild, IndexCommit, IndexDrop, OnlineChange};
 pub use self::plan::Plan;
 use crate::bases::MOST_COMMITTED;
 use crate::file::RowReads;

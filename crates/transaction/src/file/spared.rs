@@ -16,13 +16,15 @@ use super::FileState;
 /// index that it has built, if any.
 pub type RunInScratch = Arc<dyn Fn(&[u8], &[u8]) -> Option<(Vec<u8>, Option<IndexKey>)> + Send + Sync>;
 
-/// A `CREATE INDEX` that uses nothing of the application's.
+/// A `CREATE INDEX` that uses nothing of the application's, or a lone `DROP INDEX`.
 pub struct IndexRecipe {
     /// Its text.
     pub sql: Vec<u8>,
     /// Whether it is a transaction of its own.
     pub is_lone: bool,
-    /// The root of its table.
+    /// Whether it drops an index. It then spares that, since the table's writers all change it.
+    pub is_drop: bool,
+    /// The root of the tree that it spares.
     pub table: PageNo,
     /// The same SQLite that runs it.
     pub run: RunInScratch,

@@ -5,8 +5,6 @@
 //! process of its own, which `sandbox` limits in time and memory.
 
 mod job;
-mod limiter;
-mod listener;
 mod questions;
 mod sandbox;
 mod web;
@@ -16,10 +14,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use pagefold_client::Settings;
-use pagefold_server::Visitors;
+use pagefold_web::{Visitors, serve};
 use tokio::net::TcpListener;
 
-use self::listener::TlsListener;
 use crate::output::print;
 use crate::{daemon, security};
 
@@ -62,10 +59,6 @@ pub fn run(Args { listen, tls_cert, tls_key, job }: Args) -> anyhow::Result<()> 
             TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
         let scheme = if identity.is_some() { "https" } else { "http" };
         print(format!("CONSOLE_URL={scheme}://{}/", listener.local_addr()?))?;
-        let listener = Visitors::new(listener);
-        Ok(match identity {
-            Some(identity) => axum::serve(TlsListener::new(listener, identity), pages).await,
-            None => axum::serve(listener, pages).await,
-        }?)
+        Ok(serve(Visitors::new(listener), identity, pages, std::future::pending()).await?)
     })
 }

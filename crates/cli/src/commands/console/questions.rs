@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefold_client::{Admin, At, Inspector, Name};
+use pagefold_client::{Admin, At, Error, Inspector, Name};
 use pagefold_format::{Timestamp, Version};
 use pagefold_inspect::action_log::ActionLog;
 use serde::Deserialize;
@@ -54,7 +54,8 @@ pub enum Question {
 
 impl Question {
     pub fn answer(self, admin: &Admin) -> anyhow::Result<Value> {
-        let inspect = |database: Name| admin.inspect(database.as_str());
+        let inspect =
+            |database: Name| admin.inspect(database.as_str()).map_err(|it| explained(it, admin, &database));
         Ok(match self {
             Self::Databases => admin
                 .list()?
@@ -97,6 +98,20 @@ impl Question {
             }
         })
     }
+}
+
+/// Says of a missing database whether it has been dropped.
+fn explained(error: Error, admin: &Admin, name: &Name) -> anyhow::Error {
+    let dropped = matches!(error, Error::NotFound(_)).then(|| admin.list_dropped().ok()).flatten();
+    let last = dropped
+        .into_iter()
+        .flat_map(|it| it.found)
+        .filter(|it| it.listing.name == *name)
+        .max_by_key(|it| it.at);
+    let Some(last) = last else { return error.into() };
+    let [at, until] = [last.at, last.until].map(output::time);
+    Error::NotFound(format!("{name} was dropped at {at}. Until {until}, `pagefold undrop` brings it back"))
+        .into()
 }
 
 /// A link has its database's id, since a name can be dropped and made again.

@@ -1,13 +1,11 @@
 //! The routes, and what every request and response must satisfy.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -15,6 +13,7 @@ use axum::routing::{get, post};
 use axum::{Form, Json, Router};
 use pagefold_client::{Admin, At, Client, Name, Settings};
 use pagefold_format::Version;
+use pagefold_web::{Limiter, Permit, bearer_token, is_from_other_site};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::runtime::Handle;
@@ -23,7 +22,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::job::Job;
-use super::limiter::{Limiter, Permit};
 use super::questions::Question;
 use super::sandbox;
 use crate::commands::export;
@@ -81,18 +79,9 @@ pub fn router(settings: Settings, has_tls: bool) -> Router {
     router.layer(DefaultBodyLimit::max(REQUEST_BYTES)).with_state(console)
 }
 
-/// Keeps other sites out. One of them could otherwise point its own name at loopback, and read the answers.
+/// Keeps other sites out.
 async fn guard(State(console): State<Arc<Console>>, request: Request, next: Next) -> Response {
-    let headers = request.headers();
-    let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
-    let host = text("host").and_then(|host| host.parse::<Authority>().ok());
-    let is_loopback = host.is_some_and(|host| {
-        let address = host.host().trim_matches(['[', ']']).parse::<IpAddr>();
-        host.host() == "localhost" || address.is_ok_and(|address| address.is_loopback())
-    });
-    let is_foreign =
-        !request.method().is_safe() && text("sec-fetch-site").is_some_and(|site| site != "same-origin");
-    if is_foreign || !(console.has_tls || is_loopback) {
+    if is_from_other_site(&request, !console.has_tls) {
         return (StatusCode::FORBIDDEN, "Open the console at the address that it printed.").into_response();
     }
     let headers = [
@@ -176,7 +165,7 @@ async fn download(
 }
 
 fn token(headers: &HeaderMap) -> Option<String> {
-    Some(headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")?.to_owned())
+    bearer_token(headers).map(Into::into)
 }
 
 async fn take_turn(limiter: &Limiter, token: Option<String>) -> anyhow::Result<Permit> {
@@ -195,7 +184,11 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         use pagefold_client::Error;
-        let (status, text) = match self.0.downcast_ref() {
+        let cause = match self.0.downcast_ref() {
+            Some(pagefold_inspect::Error::Client(error)) => Some(error),
+            _ => self.0.downcast_ref(),
+        };
+        let (status, text) = match cause {
             Some(denial @ Error::Denied(_)) => (StatusCode::FORBIDDEN, denial.to_string()),
             Some(Error::NotFound(_)) => (StatusCode::NOT_FOUND, format!("{:#}", self.0)),
             Some(Error::Unavailable(_) | Error::Busy(_)) => {

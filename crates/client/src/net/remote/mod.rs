@@ -13,7 +13,7 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Label, Version};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::transaction::HeldLock;
-use pagefold_protocol::{Answer, Change, Handle, Name, ProtocolVersion, Request, frame, transaction};
+use pagefold_protocol::{Answer, Change, Handle, Name, ProtocolVersion, Request, transaction};
 
 pub use self::outcome::{Outcome, Retry};
 use self::reservation::Reservation;
@@ -24,7 +24,7 @@ use super::link::Link;
 use super::names::WhileStuck;
 use super::route::Route;
 use super::slow::SlowRequest;
-use super::{Deadline, Hold, Lineage, Network, SLICE};
+use super::{Deadline, Departure, Hold, Lineage, Network, SLICE};
 use crate::Error;
 
 /// What a line has carried.
@@ -347,15 +347,19 @@ impl Remote {
 
     /// Sends a request that needs no answer. It is dropped if there is no link to an owner that understands it.
     pub fn tell(&mut self, request: &transaction::Request) {
-        self.tell_as(self.handle, request);
+        self.tell_by(request, Departure::Now);
     }
 
-    fn tell_as(&mut self, handle: Handle, request: &transaction::Request) {
+    pub fn tell_by(&mut self, request: &transaction::Request, departure: Departure) {
+        self.tell_as(self.handle, request, departure);
+    }
+
+    fn tell_as(&mut self, handle: Handle, request: &transaction::Request, departure: Departure) {
         let request = Request::Transaction(self.route.id, handle, request);
         if let Some(link) = self.course.current()
             && request.oldest_server() <= link.version
         {
-            self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
+            self.traffic.bytes_sent += link.tell(&request, departure).unwrap_or(0) as u64;
         }
     }
 
@@ -386,7 +390,7 @@ impl Remote {
         if let Some(snapshot) = snapshot {
             self.network.open_snapshots.set(self.handle, &self.course, snapshot);
         } else if let Some(pin) = self.network.open_snapshots.end(self.handle) {
-            self.tell_as(pin, &transaction::Request::End { blamed: None });
+            self.tell_as(pin, &transaction::Request::End { blamed: None }, Departure::Now);
         }
     }
 
@@ -445,6 +449,8 @@ mod tests {
 
     use pagefold_protocol::admin::{self, Destination, Directions};
     use pagefold_protocol::{Refusal, Response};
+
+    use pagefold_protocol::frame;
 
     use super::*;
     use crate::Settings;

@@ -13,6 +13,10 @@ use crate::net::relays::{Via, Way};
 
 /// A read is repeated once it is this old, whatever its relay has told others. That may have lost its pack store.
 const OLD: Duration = Duration::from_millis(300);
+/// A short writer leaves a relay that has not answered a probe for this long, or for twice the wait of a read if that is more.
+const WRITERS_SILENCE: Duration = Duration::from_millis(30);
+/// A longer request may itself hold up the probe.
+const LIGHT_BYTES: usize = 16 << 10;
 /// A thread that waits for two responses looks for each this often.
 const GLANCE: Duration = Duration::from_millis(1);
 
@@ -45,9 +49,20 @@ impl Remote {
         }
     }
 
+    /// Whether a call loses little by going to another relay: it is small, and no reservation would have to follow it.
+    fn is_light(&self, call: &Call) -> bool {
+        call.length <= LIGHT_BYTES
+            && matches!(self.reservation, Reservation::None | Reservation::OnlyHeartbeat)
+            && !self.network.heartbeat.keeps_lock_in(self.route.id)
+    }
+
     /// As [`Remote::wait_any`], for a call to a relay.
     pub(super) fn wait_for_relay(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome<Answer>> {
-        let progress = if call.read.is_some() { self.wait_for_read(call, slice) } else { call.wait(slice) };
+        let progress = if call.read.is_some() {
+            self.wait_for_read(call, slice)
+        } else {
+            self.wait_for_step(call, slice)
+        };
         let reason = match progress {
             Progress::Waiting => return None,
             Progress::Responded(frame) => {
@@ -69,6 +84,24 @@ impl Remote {
         };
         self.leave_relay(call, Condition::Down);
         Some(Outcome::Lost(reason))
+    }
+
+    /// Gives up on a relay sooner than on an owner, if another is at hand. Other writers may be waiting for this one's turn to end.
+    fn wait_for_step(&self, call: &mut Call, slice: Duration) -> Progress {
+        let (progress, relays) = (call.wait(slice.min(WRITERS_SILENCE / 3)), &self.route.relays);
+        let is_silent = || call.link.silence() > WRITERS_SILENCE.max(2 * relays.repeats.wait());
+        if matches!(progress, Progress::Waiting)
+            && is_silent()
+            && self.is_light(call)
+            && relays.ready_besides(Some(&call.link)).is_some()
+        {
+            // It may be this process that is late.
+            call.link.read_pending();
+            if is_silent() && relays.repeats.take_turn() {
+                return Progress::Suspect(format!("{} does not answer", call.link.address));
+            }
+        }
+        progress
     }
 
     /// Waits for the first response to a read or its repeat, and leaves `call` the one that has got it.

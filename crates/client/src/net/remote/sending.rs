@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::identity::Comparison;
 use pagefold_protocol::stopwatch::Reading;
-use pagefold_protocol::{Answer, At, ProtocolVersion, Request, frame, transaction};
+use pagefold_protocol::{Answer, At, ProtocolVersion, Request, transaction};
 
 use super::relayed::is_read;
 use super::{Hindrance, Outcome, Remote};
@@ -20,7 +20,7 @@ use crate::net::outage::Try;
 use crate::net::relay::Condition;
 use crate::net::relays::Way;
 use crate::net::route::Inquiry;
-use crate::net::{Deadline, SLICE, background};
+use crate::net::{Deadline, Departure, SLICE, background};
 
 impl Remote {
     pub(super) fn send_any(
@@ -255,7 +255,7 @@ impl Remote {
                     if is_named { Request::CompareVia } else { Request::Compare }(route.id, seen.clone());
                 if seen.is_empty() && !is_named {
                     // Every history has that much, so there is no answer to wait for.
-                    let sent = link.send(frame::ONE_WAY, &request);
+                    let sent = link.tell(&request, Departure::WithNext);
                     (self.traffic.bytes_sent, under_way.has_news) =
                         (self.traffic.bytes_sent + sent.unwrap_or(0) as u64, true);
                     return Ok(route.lineage.settle(link, &seen, Comparison::Continues, None));

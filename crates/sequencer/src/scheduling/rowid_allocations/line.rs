@@ -104,9 +104,11 @@ impl Line {
         self.slots.range(..self.place_of(writer).unwrap_or(0)).rev().map(Slot::writer)
     }
 
-    /// The nearest holder behind a writer.
-    pub fn next_after(&self, writer: WriterId) -> Option<WriterId> {
-        self.slots.range(self.place_of(writer)? + 1..).find_map(Slot::writer)
+    /// The holders behind a writer, the nearest first.
+    pub fn behind(&self, writer: WriterId) -> impl Iterator<Item = WriterId> {
+        self.slots
+            .range(self.place_of(writer).map_or(self.len(), |place| place + 1)..)
+            .filter_map(Slot::writer)
     }
 
     /// What keeps a holder from being first. This looks past vacancies, which would otherwise hide a deadlock.

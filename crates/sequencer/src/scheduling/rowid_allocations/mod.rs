@@ -19,7 +19,7 @@ use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
 use self::line::{Line, News, VacancySet};
 use super::WriterId;
 use super::frequency::Frequency;
-use super::tuning::ids::{DEADLOCKS, LONG_WAITS, NARROWED_WINDOW, WINDOW_BEFORE_TURNS};
+use super::tuning::ids::{DEADLOCKS, LONG_WAITS, WINDOW_BEFORE_TURNS};
 
 /// A client chooses these.
 const MOST_TABLES: usize = 4096;
@@ -129,7 +129,7 @@ impl RowidAllocations {
     fn followers_of(&self, writer: WriterId) -> HashSet<WriterId> {
         let (mut followers, mut unvisited) = (HashSet::default(), vec![writer]);
         while let Some(leader) = unvisited.pop() {
-            let next = self.lines_of(leader).filter_map(|line| line.next_after(leader));
+            let next = self.lines_of(leader).filter_map(|line| line.behind(leader).next());
             unvisited.extend(next.filter(|other| followers.insert(*other)));
         }
         followers
@@ -288,13 +288,6 @@ impl RowidAllocations {
         }
     }
 
-    /// Narrows the windows of the tables in which a writer has an allocation.
-    pub fn shorten_lines_of(&mut self, writer: WriterId) {
-        for table in self.writers.get(&writer).into_iter().flat_map(|it| &it.tables) {
-            self.lines.entry(*table).and_modify(|line| line.shorten(NARROWED_WINDOW));
-        }
-    }
-
     /// Takes a writer's allocations back. If it has committed, [`RowidAllocations::settle`] then says which it used.
     pub fn release(&mut self, writer: WriterId, commit: Option<Version>, now: Instant) {
         let Some(Holdings { tables, arrival, set: taken_set, .. }) = self.writers.remove(&writer) else {
@@ -350,6 +343,11 @@ impl RowidAllocations {
     /// Those who have earlier allocations in a table than a writer has, the nearest first.
     pub fn ahead_of(&self, writer: WriterId, table: PageNo) -> impl Iterator<Item = WriterId> {
         self.lines.get(&table).into_iter().flat_map(move |line| line.ahead_of(writer)).flatten()
+    }
+
+    /// Those who have later allocations than a writer, in any of its tables.
+    pub fn behind(&self, writer: WriterId) -> impl Iterator<Item = WriterId> {
+        self.lines_of(writer).flat_map(move |line| line.behind(writer))
     }
 
     pub fn share_a_line(&self, writer: WriterId, other: WriterId) -> bool {

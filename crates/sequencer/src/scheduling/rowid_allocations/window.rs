@@ -2,8 +2,13 @@
 //!
 //! A writer that waits for its first id can't lose by that, and is at hand to fill a vacancy. One that waits with an id in
 //! hand can lose. So a line is kept no longer than is useful, and no longer than its table can afford to lose.
+//!
+//! Long waits are no reason to shorten it. In overload all wait long, and a short line then stops for each stalled holder in
+//! turn, where a long one waits for many at once (journal/ids-in-overload.md).
 
-use crate::scheduling::tuning::ids::{COMMITS_FOR_EACH_DROP, FIRST_WINDOW, HELD_UP_HOLDERS, WINDOW_HEADROOM};
+use crate::scheduling::tuning::ids::{
+    COMMITS_FOR_EACH_DROP, FIRST_WINDOW, HELD_UP_HOLDERS, USUAL_WINDOW, WINDOW_HEADROOM,
+};
 
 pub struct Window {
     /// It falls while holders only queue for something else, and otherwise rises.
@@ -16,7 +21,7 @@ pub struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { useful: FIRST_WINDOW, credit: FIRST_WINDOW * COMMITS_FOR_EACH_DROP, has_dropped: false }
+        Self { useful: FIRST_WINDOW, credit: USUAL_WINDOW * COMMITS_FOR_EACH_DROP, has_dropped: false }
     }
 }
 
@@ -27,7 +32,7 @@ impl Window {
 
     /// A holder has committed from a line of this length.
     pub fn note_commit(&mut self, length: usize, is_too_long: bool) {
-        let ample = FIRST_WINDOW.max(length * WINDOW_HEADROOM);
+        let ample = USUAL_WINDOW.max(length * WINDOW_HEADROOM);
         self.useful = match is_too_long {
             true => (self.useful - 1).max(HELD_UP_HOLDERS),
             false => self.useful + usize::from(self.useful < ample),

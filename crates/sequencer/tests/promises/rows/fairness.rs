@@ -1,5 +1,6 @@
 //! Where conflicts are real, writers queue, and one that fails or is slow costs the others little.
 
+use pagefold_protocol::protection::{Protection, TreeSet};
 use pagefold_protocol::rows::AllocationKind::InOrder;
 use pagefold_protocol::rows::LockMode::Exclusive;
 
@@ -126,9 +127,9 @@ fn one_that_has_waited_long_for_a_row_goes_ahead_of_newcomers_in_its_next_line()
 }
 
 #[test]
-fn a_line_for_ids_is_shortened_once_it_holds_up_a_long_line_for_a_row() {
-    for (wait, holders) in [(STEP, 30), (Duration::from_secs(1), 16)] {
-        let mut db = Database::with(1..=34);
+fn a_line_for_ids_stays_as_long_however_long_its_holders_have_waited_for_a_row() {
+    for wait in [STEP, Duration::from_secs(1)] {
+        let mut db = Database::with_wide_window(1..=34);
         let take_id =
             |db: &mut Database, writer| db.allocation(writer, ORDERS, AllocationKind::InOrder, Some(1));
         (1..=4).for_each(|writer| _ = db.lock(writer, 1..=1, LockMode::Exclusive));
@@ -136,6 +137,31 @@ fn a_line_for_ids_is_shortened_once_it_holds_up_a_long_line_for_a_row() {
         db.roll_back(1);
         assert_eq!([take_id(&mut db, 2), db.commit(2, insert(ORDERS, 0))], [After(0), Committed]);
         db.flush();
-        assert_eq!((5..=34).filter(|writer| take_id(&mut db, *writer) != Waiting).count(), holders);
+        assert_eq!((5..=34).filter(|writer| take_id(&mut db, *writer) != Waiting).count(), 30);
+    }
+}
+
+#[test]
+fn batches_take_turns_with_each_other_and_with_the_small_writers_of_their_table() {
+    let mut db = Database::with(1..=3);
+    let protect = |db: &mut Database, writer| {
+        let trees = TreeSet { used: [COUNTS.0].into(), written: [COUNTS.0].into() };
+        let wanted = Protection { trees, snapshot: db.saved(), ceiling: u32::MAX, ..Protection::default() };
+        db.ask(writer, Request::Protect(wanted.into()))
+    };
+    assert_eq!([1, 2].map(|batch| protect(&mut db, batch)), [Granted, Waiting]);
+    for (batch, next) in [(1, 2), (2, 1), (1, 2)] {
+        assert_eq!(db.lock(3, 1..=1, Exclusive), Waiting);
+        db.pass(200 * STEP);
+        assert_eq!(db.commit(batch, db.increment(2)), Committed);
+        db.flush();
+        assert_eq!((db.outcome(3), protect(&mut db, batch)), (Granted, Waiting));
+        for _ in 0..3 {
+            db.pass(25 * STEP);
+            assert_eq!([db.lock(3, 1..=1, Exclusive), db.commit(3, db.increment(1))], [Granted, Committed]);
+            db.flush();
+        }
+        db.pass(30 * STEP);
+        assert_eq!([next, batch].map(|it| db.outcome(it)), [Granted, Waiting]);
     }
 }

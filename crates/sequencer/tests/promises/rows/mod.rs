@@ -9,6 +9,7 @@ mod lines;
 mod locks;
 mod merges;
 mod ordered_ids;
+mod overload;
 mod precheck;
 mod predicate_locks;
 mod random;
@@ -78,6 +79,8 @@ struct Database {
     silent: HashSet<Writer>,
     /// Those who send no heartbeat either.
     frozen: HashSet<Writer>,
+    /// That takes too long for a long run of hundreds of writers.
+    checks_invariants: bool,
 }
 
 fn id(writer: Writer) -> WriterId {
@@ -97,11 +100,23 @@ impl Database {
             outcomes,
             silent,
             frozen,
+            checks_invariants: true,
         };
         let changes = KEYS.map(|key| change(COUNTS, Action::Insert, key, 0)).collect();
         assert_eq!(this.commit(0, Rows { changes, ..Rows::default() }), Committed);
         this.flush();
         writers.for_each(|writer| assert_eq!(this.begin(writer, false), Granted));
+        this
+    }
+
+    /// The same, after enough commits for 32 writers to hold ids of the orders. Those have used none.
+    fn with_wide_window(writers: RangeInclusive<Writer>) -> Self {
+        let mut this = Self::with(writers);
+        for _ in 0..28 {
+            assert_eq!(this.allocation(0, ORDERS, AllocationKind::InOrder, None), After(0));
+            assert_eq!(this.commit(0, this.increment(1)), Committed);
+            this.flush();
+        }
         this
     }
 
@@ -124,7 +139,9 @@ impl Database {
         while let Some((writer, answer)) = self.sequencer.poll(&self.past, self.now) {
             self.note(writer, answer);
         }
-        self.sequencer.check_invariants();
+        if self.checks_invariants {
+            self.sequencer.check_invariants();
+        }
     }
 
     fn note(&mut self, writer: Writer, answer: Answer) {

@@ -4,7 +4,7 @@ use super::*;
 
 /// Each of some writers has a rowid allocation for one order, in turn.
 fn line_of(writers: Writer) -> Database {
-    let mut db = Database::with(1..=writers + 2);
+    let mut db = Database::with_wide_window(1..=writers + 2);
     for writer in 1..=writers {
         assert_eq!(db.allocation(writer, ORDERS, InOrder, Some(1)), After(i64::from(writer) - 1));
     }
@@ -245,4 +245,12 @@ fn writers_that_have_overlapped_are_expected_for_minutes() {
         [1, 60].map(|minutes| db.sequencer.is_contended(db.now + Duration::from_secs(60 * minutes))),
         [true, false]
     );
+}
+
+#[test]
+fn among_a_new_tables_first_writers_some_wait_and_so_can_fill_a_vacancy() {
+    let mut db = Database::with(1..=8);
+    (1..=8).for_each(|writer| _ = db.allocation(writer, ORDERS, InOrder, Some(1)));
+    db.roll_back(1);
+    assert_eq!([2, 5].map(|writer| db.outcome(writer)), [After(1), After(0)]);
 }

@@ -118,3 +118,81 @@ fn a_predicate_lock_outlasts_its_holders_earlier_commit() {
     db.flush();
     assert_eq!(db.commit(2, db.increment(2)), Waiting);
 }
+
+/// Whether a silent holder of the next id is waited for, while ten have finished behind it. They all commit in the end.
+fn is_awaited_by_crowd(db: &mut Database, holder: Writer, losses: u8, time: Duration) -> bool {
+    let take_one =
+        |db: &mut Database, writer| db.allocation(writer, ORDERS, AllocationKind::InOrder, Some(1));
+    let first = db.rows(ORDERS).len() as i64;
+    db.retry(holder, losses);
+    assert_eq!(take_one(db, holder), After(first));
+    for writer in 1..=10 {
+        assert_eq!(take_one(db, writer), After(first + i64::from(writer)));
+        assert_eq!(db.commit(writer, insert(ORDERS, first + i64::from(writer))), Waiting);
+    }
+    db.silent.insert(holder);
+    let is_passed = (0..time.as_millis()).any(|_| {
+        db.pass(STEP);
+        let is_vacant = take_one(db, 11) == After(first);
+        if !is_vacant {
+            db.roll_back(11);
+        }
+        is_vacant
+    });
+    db.silent.remove(&holder);
+    assert_eq!(db.commit(if is_passed { 11 } else { holder }, insert(ORDERS, first)), Committed);
+    if is_passed {
+        lose(db, holder);
+    }
+    assert!((1..=10).all(|writer| db.outcome(writer) == Committed));
+    db.flush();
+    !is_passed
+}
+
+#[test]
+fn a_crowd_soon_passes_a_frozen_holder_of_ids_but_a_slow_one_still_gets_through() {
+    let mut db = Database::with_wide_window(1..=11);
+    // The table is known to have slow writers, and the database is busy.
+    for _ in 0..2 {
+        take_id(&mut db, 1);
+        pause(&mut db, 1, SECOND);
+        lose(&mut db, 1);
+    }
+    for _ in 0..1024 {
+        assert_eq!(db.commit(0, db.increment(1)), Committed);
+        db.flush();
+    }
+    db.frozen.extend(20..30);
+    assert!(is_awaited_by_crowd(&mut db, 20, 1, 4 * LEASE), "a retry was passed");
+    assert!(is_awaited_by_crowd(&mut db, 30, 0, 8 * LEASE), "a live one was passed");
+    // On new connections, and until their first heartbeats.
+    let awaited = [21, 22, 23, 24].map(|holder| is_awaited_by_crowd(&mut db, holder, 0, 4 * LEASE));
+    assert_eq!(awaited, [false, false, false, true]);
+    assert!((25..29).all(|holder| !is_awaited_by_crowd(&mut db, holder, 0, 8 * LEASE)));
+}
+
+#[test]
+fn a_frozen_holder_of_a_busy_row_is_passed_sooner_while_the_lines_are_long() {
+    for (writers, outcome) in [(20, Waiting), (200, Granted)] {
+        let mut db = Database::with(1..=1);
+        for _ in 0..1024 {
+            db.begin(0, false);
+            assert_eq!(db.commit(0, db.increment(8)), Committed);
+            db.flush();
+        }
+        // A slow writer of the same table has lengthened its lease.
+        for writer in [1001, 1002] {
+            db.begin(writer, false);
+            db.lock(writer, 8..=8, LockMode::Exclusive);
+            pause(&mut db, writer, SECOND);
+            lose(&mut db, writer);
+        }
+        for writer in 1..=writers {
+            db.begin(writer, false);
+            db.lock(writer, 1..=1, LockMode::Exclusive);
+        }
+        db.frozen.insert(1);
+        pause(&mut db, 1, 3 * LEASE);
+        assert_eq!(db.outcome(2), outcome);
+    }
+}

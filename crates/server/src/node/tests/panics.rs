@@ -55,7 +55,7 @@ async fn after_a_panic_in_a_fold_the_log_is_folded_all_the_same() {
     let commit = Commit { epoch: history.epoch(), ..resize(1, 1) };
     Client::connect(&node, Arc::default()).commit(database, commit).await;
     sleep(Duration::from_secs(900)).await;
-    assert_eq!(history.recovery_lag(), Duration::ZERO);
+    assert_eq!(history.checkpoints().recovery_lag(), Duration::ZERO);
 }
 
 /// A client whose first answer meets a bug.

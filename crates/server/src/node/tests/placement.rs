@@ -205,7 +205,7 @@ async fn a_standby_that_has_followed_the_commit_store_back_to_an_old_copy_does_n
     use_for(20, &a, database).await;
     let copy = stores.commits.scan(all.clone(), usize::MAX).await.unwrap();
     commit_and_fold(&a, database, 1).await;
-    a.0.owner(database).unwrap().history().checkpoint().await.unwrap();
+    a.0.owner(database).unwrap().history().checkpoints().checkpoint().await.unwrap();
     use_for(20, &a, database).await;
 
     drop(a);
@@ -260,7 +260,6 @@ async fn one_of_many_idle_databases_is_looked_at_again_and_gets_a_standby_once_i
 #[tokio::test(start_paused = true)]
 async fn a_database_gets_relays_while_it_half_fills_its_owner_and_loses_them_minutes_later() {
     let ([a, b, c], database) = three(&Stores::new()).await;
-    *a.0.handovers.relay_count.lock() = crate::RelayCount::ByLoad;
     let relaying = || [&b, &c].map(|it| it.0.describe().unwrap().contains("databases that it relays: 1"));
     use_for(30, &a, database).await;
     assert_eq!(relaying(), [false; 2]);

@@ -11,7 +11,10 @@ use crate::simulation::trunks::{be_owners_end, messages};
 type Target = Arc<Mutex<Option<Arc<Node>>>>;
 
 async fn relay(stores: &Arc<Stores>, database: DatabaseId, target: Target) -> Arc<Node> {
-    let node = start_on(stores, "relay").await;
+    start_relaying(start_on(stores, "relay").await, database, target)
+}
+
+pub(super) fn start_relaying(node: Arc<Node>, database: DatabaseId, target: Target) -> Arc<Node> {
     _ = node.relays.dial.set(Box::new(move |_, _| {
         let ((up, ups), (down, downs)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         target.lock().clone().map(|owner| tokio::spawn(be_owners_end(owner, ups, down)));
@@ -22,7 +25,7 @@ async fn relay(stores: &Arc<Stores>, database: DatabaseId, target: Target) -> Ar
     node
 }
 
-async fn until(node: &Node, database: DatabaseId, state: RelayState) {
+pub(super) async fn until(node: &Node, database: DatabaseId, state: RelayState) {
     let wait = async {
         while node.relays.state(database) != Some(state) {
             sleep(Duration::from_millis(10)).await;

@@ -5,7 +5,9 @@ use pagefold_history::{Follower, Pushed};
 use pagefold_protocol::Token;
 use pagefold_protocol::trunk::{self, Ask, ClientNo, Decision, Down, Up};
 
+use super::relays::{start_relaying, until};
 use super::*;
+use crate::relay::RelayState;
 use crate::trunk::OwnerEnd;
 
 const CLIENT: ClientNo = ClientNo(7);
@@ -145,6 +147,29 @@ async fn an_owner_that_stops_vouches_no_more() {
     relay.send(Up::Ask(Ask::default()));
     assert!(matches!(relay.hear().await, Some(Down::Detached(Refusal::NotOwner))));
     assert!(owner.trunks.relays().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_owner_that_has_become_a_relay_passes_nothing_on_for_its_own_relays() {
+    let stores = Stores::new();
+    let first = start_on(&stores, "first").await;
+    let database = Client::connect(&first, Arc::default()).create("shop").await;
+    let second = start_on(&stores, "second").await;
+    let mut relay = Relay::attach(&first, database, "relay", Security::default()).await;
+    let owner = first.owner(database).unwrap();
+    first.members.home.leases.abandon();
+    let vacant = owner.ownership().with(OwnershipState::Vacant { successor: Some("second".into()) });
+    OwnershipRecord::key(&second.members.home, database).set(Some(&vacant)).await.unwrap();
+    second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
+    until(&start_relaying(first, database, Arc::new(Some(second).into())), database, RelayState::Serving)
+        .await;
+
+    assert!(!owner.is_stopped(), "its trunks have ended");
+    relay.open(None);
+    let request = Request::CompareVia(database, Vec::new());
+    relay.send(Up::Request { client: CLIENT, id: 1, request, precheck: None });
+    let answer = relay.answer().await;
+    assert!(matches!(answer, Err(Refusal::NotOwner | Refusal::Detached)), "{answer:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,8 +3,8 @@
 use std::sync::atomic::AtomicUsize;
 
 use super::*;
-use crate::heartbeat::MOST_REPORTED;
-use crate::log::Urgency;
+use crate::commit_store::log::Urgency;
+use crate::peers::heartbeat::MOST_REPORTED;
 
 #[derive(Default)]
 struct Counted {

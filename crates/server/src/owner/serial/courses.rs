@@ -10,7 +10,7 @@ use pagefold_protocol::Handle;
 use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::transaction::CourseNo;
 
-use crate::caller::{Caller, PeerId};
+use crate::access::caller::{Caller, PeerId};
 
 /// Longer than a claim can lie in a relay, since a silent trunk is closed.
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);

@@ -10,17 +10,17 @@ use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Want};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Position, Request};
 
 use super::{Holder, State, Visit};
-use crate::authorization::allow_reservation;
-use crate::counters::DATABASE_LOCKS;
-use crate::limits::too_large;
-use crate::log::Urgency;
+use crate::access::authorization::allow_reservation;
+use crate::access::limits::too_large;
+use crate::access::throttle::{Throttle, measure};
+use crate::commit_store::log::Urgency;
+use crate::metrics::counters::DATABASE_LOCKS;
+use crate::metrics::stages::Stage;
 use crate::owner::Owner;
 use crate::owner::delivery::Due;
 use crate::owner::turns::{InMemory, log_is_full, moving, now};
 use crate::owner::waiter::{Cargo, Waiter, WaitingStatement};
 use crate::reader::GrantedTurn;
-use crate::stages::Stage;
-use crate::throttle::{Throttle, measure};
 
 /// After this long at judging requests, a thread lets go of the lock and turns to other work.
 const SLICE: Duration = Duration::from_millis(10);
@@ -269,7 +269,7 @@ impl Decider<'_> {
             .reply
             .grant
             .as_deref()
-            .map_or(Ok(()), |grant| allow_reservation(grant, self.owner.history.date()))
+            .map_or(Ok(()), |grant| allow_reservation(grant, self.owner.history.times().date()))
     }
 
     /// Ends a reservation that has only just been granted.

@@ -7,7 +7,7 @@ use arc_swap::ArcSwapOption;
 use pagefold_protocol::passage::{OpenEntry, Passage};
 
 use super::{Phase, Visit};
-use crate::caller::Caller;
+use crate::access::caller::Caller;
 
 /// The first visit after this long works it out anew.
 const RENEWED_AFTER: Duration = Duration::from_millis(1);

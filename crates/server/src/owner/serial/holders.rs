@@ -10,9 +10,9 @@ use pagefold_protocol::locks::{Hold, Locks};
 use pagefold_sequencer::{Sequencer, WriterId};
 
 use super::{Question, Visit};
-use crate::caller::Caller;
-use crate::reply::{Peer, Reply};
-use crate::throttle::Throttle;
+use crate::access::caller::Caller;
+use crate::access::throttle::Throttle;
+use crate::request::reply::{Peer, Reply};
 
 /// A hold's number has the owner's epoch above these bits.
 pub const COUNT_BITS: u32 = 40;
@@ -158,7 +158,7 @@ mod tests {
     use pagefold_sequencer::{Past, RESERVATION_TIMEOUT, Request, Validator};
 
     use super::*;
-    use crate::caller::PeerId;
+    use crate::access::caller::PeerId;
     use crate::owner::turns::now;
 
     struct Empty;

@@ -9,7 +9,7 @@ use pagefold_sequencer::Request;
 
 use super::pending::PendingCommits;
 use super::{Item, Phase, Question, State, Submission, Visit};
-use crate::caller::{Caller, PeerId};
+use crate::access::caller::{Caller, PeerId};
 
 /// So many barred ids take too little memory to be worth a new epoch.
 const FEW_BARRED: usize = 3000;

@@ -8,11 +8,11 @@ use pagefold_protocol::transaction::{AbortReason, Answer, WriterHints};
 use pagefold_sequencer::Request;
 
 use super::{Item, Phase, State, Submission, Visit, in_grace};
+use crate::access::throttle::measure;
+use crate::metrics::stages::Stage;
 use crate::owner::turns::{InMemory, moving, now};
 use crate::owner::waiter::{Cargo, Waiter};
 use crate::reader::snapshot_of;
-use crate::stages::Stage;
-use crate::throttle::measure;
 
 impl Visit<'_> {
     /// Takes what was next in line.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagefold_sequencer::Sequencer;
 
-use crate::budget::{Budget, Charge};
+use crate::access::budget::{Budget, Charge};
 
 /// An owner may keep this much free of charge, and for good.
 const FREE_BYTES: usize = 64 << 10;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::counters::SERIAL_TIME;
+use crate::metrics::counters::SERIAL_TIME;
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// Beyond this share of a period, a thread of its own is worth its cost.

@@ -27,7 +27,7 @@ use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer,
 
 use super::courses::{Courses, LinkOrder};
 use super::{Holder, Phase, Question, State, Visit, id_lock};
-use crate::caller::Caller;
+use crate::access::caller::Caller;
 use crate::owner::turns::{InMemory, moving};
 
 /// A holder may be silent for as long across a failover as under one owner.
@@ -507,7 +507,7 @@ pub fn in_grace() -> Refusal {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::caller::PeerId;
+    use crate::access::caller::PeerId;
     use crate::owner::turns::now;
 
     const HEAD: Version = Version(5);

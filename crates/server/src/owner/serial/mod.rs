@@ -56,9 +56,9 @@ use self::submissions::Submissions;
 use super::turns::now;
 use super::waiter::{Cargo, Waiter};
 use super::{Owner, TurnSettings};
-use crate::caller::Caller;
+use crate::access::caller::Caller;
+use crate::access::throttle::Throttle;
 use crate::reader::snapshot_of;
-use crate::throttle::Throttle;
 
 /// A writer's request, and whom to answer.
 pub type Submission = (Request<Cargo>, Waiter);

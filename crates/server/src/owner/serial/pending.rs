@@ -11,15 +11,15 @@ use pagefold_sequencer::{Effects, Request, Rewrite};
 use pagefold_store::MAX_WRITE_BYTES;
 
 use super::{Phase, Question, State, Visit};
-use crate::caller::PeerId;
-use crate::counters;
-use crate::log::Urgency;
+use crate::access::caller::PeerId;
+use crate::commit_store::log::Urgency;
+use crate::metrics::counters;
+use crate::metrics::stages::Stage;
 use crate::owner::Owner;
 use crate::owner::mailbox::Mailbox;
 use crate::owner::waiter::{Cargo, Waiter};
 use crate::reader::{behind, snapshot_of};
-use crate::reply::Reply;
-use crate::stages::Stage;
+use crate::request::reply::Reply;
 
 /// Rather than remember more barred ids than this, an owner stops. The next epoch bars them all.
 const MAX_BARRED: usize = 10_000;
@@ -128,8 +128,8 @@ impl State {
             Some(staged) => owner.uploads.note_saved(staged, shape.page_size),
             None => changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free))),
         }
-        let commit = Commit { version, time: owner.history.stamp(version), id, shape, checksum };
-        crate::witnesses::hear(&owner.history, &commit, &waiter.reply);
+        let commit = Commit { version, time: owner.history.times().stamp(version), id, shape, checksum };
+        crate::clocks::witnesses::hear(&owner.history, &commit, &waiter.reply);
         let author = waiter.reply.author.clone();
         let receipt = Receipt {
             id,

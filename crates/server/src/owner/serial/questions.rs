@@ -8,7 +8,7 @@ use pagefold_protocol::transaction::TreeReport;
 use pagefold_sequencer::{Gauges, Handover};
 
 use super::{Phase, Question, Visit, in_grace};
-use crate::caller::Caller;
+use crate::access::caller::Caller;
 use crate::owner::turns::InMemory;
 
 /// Gives a writer its turn on some leaves, each with its tree's root, unless it would have to wait for any.

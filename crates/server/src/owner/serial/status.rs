@@ -8,7 +8,7 @@ use pagefold_sequencer::WriterId;
 use parking_lot::RwLock;
 
 use super::{Phase, State};
-use crate::caller::{Caller, PeerId};
+use crate::access::caller::{Caller, PeerId};
 
 /// The state as the last visit has left it. It is published before any answer that the visit has decided is sent.
 #[derive(Default)]

@@ -7,8 +7,8 @@ use pagefold_store::{CommitStore, Memory, StoreError, Write};
 use tokio::time::sleep;
 
 use super::*;
-use crate::groups::Host;
-use crate::keys::Upgrade;
+use crate::commit_store::groups::Host;
+use crate::commit_store::keys::Upgrade;
 
 thread_local! {
     static START: Cell<Option<Instant>> = const { Cell::new(None) };

@@ -44,6 +44,9 @@ impl IndexRecipe {
         if !first.is_some_and(|first| is_usual(&first)) || shape.page_count > MOST_PAGES {
             return Ok(false);
         }
+        if self.is_drop {
+            return Ok(true);
+        }
         let schema = file.read_stored(context, |read| schema_table::rows(shape.page_size, read))?;
         let table = schema.into_iter().flatten().find(|row| row.root() == Some(self.table));
         Ok(table.is_some_and(|table| match self.is_lone {
@@ -56,7 +59,7 @@ impl IndexRecipe {
 
 impl Plan {
     /// Its new indexes of spared tables. There are none if they could not catch up, and it must go like any other commit.
-    pub fn online_indexes(
+    pub(super) fn online_indexes(
         &self,
         file: &FileState,
         context: &mut dyn Context,

@@ -11,6 +11,7 @@
 //! validates it like any other, and the table's lock at the end is only advice. Whatever else the transaction has read must be
 //! the same in that version, apart from the rows of `sqlite_sequence` that it has not used.
 
+mod dropping;
 mod entries;
 mod stop;
 mod table;
@@ -29,6 +30,7 @@ use pagefold_protocol::protection::{
 };
 use pagefold_protocol::transaction::{AbortReason, Footprint, Snapshot};
 
+pub use self::dropping::IndexDrop;
 pub use self::entries::EntryMaker;
 use self::stop::Stop;
 use self::table::Table;
@@ -83,13 +85,35 @@ pub struct IndexCommit {
     pub footprint: Footprint,
     /// The pages that go with it.
     pub writes: Vec<(PageNo, Delta)>,
-    /// The staged pages that it leaves free.
-    pub discarded: PageSet,
+    /// The new pages that it has staged and leaves free, if it has built indexes.
+    pub discarded: Option<PageSet>,
     /// As [`Plan::sequences`].
     pub sequences: Option<SequenceUse>,
 }
 
+/// What a commit does to indexes that others may have written since its snapshot.
+pub enum OnlineChange {
+    /// It adds these.
+    Build(Vec<EntryMaker>),
+    /// It drops one.
+    Drop(Box<IndexDrop>),
+}
+
 impl Plan {
+    /// `None` if it has spared no tree or could not catch up, and must go like any other commit.
+    pub fn online_change(
+        &self,
+        transaction: &Transaction,
+        context: &mut dyn Context,
+    ) -> Result<Option<OnlineChange>, Error> {
+        if let Some(recipe) = transaction.file.sparing_statements().find(|it| it.is_drop) {
+            let dropping = IndexDrop::of(recipe.table, self, transaction, context)?;
+            return Ok(dropping.map(|it| OnlineChange::Drop(it.into())));
+        }
+        let makers = self.online_indexes(&transaction.file, context)?;
+        Ok((!makers.is_empty()).then_some(OnlineChange::Build(makers)))
+    }
+
     /// Whether it is small enough, apart from its new pages, to be a commit that discards some of those.
     fn may_discard(&self, indexes: usize) -> bool {
         let Footprint { allocated, freed, reshapes, page_size, .. } = &self.footprint;
@@ -100,7 +124,7 @@ impl Plan {
 }
 
 impl<'a> IndexBuild<'a> {
-    /// Takes a plan with its [`Plan::online_indexes`].
+    /// Takes a plan with the makers of its [`OnlineChange::Build`].
     pub fn new(
         makers: &'a [EntryMaker],
         plan: &'a mut Plan,
@@ -281,7 +305,7 @@ impl<'a> IndexBuild<'a> {
             page_count: shape.page_count.max(self.held.max().unwrap_or(0)),
             ..Footprint::default()
         };
-        Ok(IndexCommit { discarded: self.staged - &footprint.allocated, footprint, writes, sequences })
+        Ok(IndexCommit { discarded: Some(self.staged - &footprint.allocated), footprint, writes, sequences })
     }
 
     /// Sees to it that there are `needed` spare numbers. If it has to ask, it asks for `more` besides.

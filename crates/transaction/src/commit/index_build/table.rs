@@ -22,7 +22,8 @@ const BATCH_BYTES: usize = 1 << 20;
 const LONGEST_ROW: u64 = 32 << 20;
 const MOST_OWNERS: usize = 4 << 20;
 
-/// A table as of one version.
+/// A table as of one version, or an index that is being dropped.
+#[derive(Clone)]
 pub struct Table {
     pub snapshot: Snapshot,
     /// All pages of its tree, and the overflow pages that have been read for its entries. The others make no difference to those.

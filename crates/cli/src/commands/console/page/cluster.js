@@ -105,13 +105,16 @@ export async function clusterView(fields) {
   return [title("Cluster", quiet("Refreshes by itself.")), h("div.tiles", null, health, load), busiest, hot, list];
 }
 
-// A filter that is being typed in keeps the focus and its caret.
+// The focus, a filter's caret and a table's scrolling outlast it.
 function draw(place, content) {
-  const typing = place.querySelector("input:focus");
+  const focused = place.querySelector(":focus");
+  const identity = (it) => [it.tagName, it.name, it.href, it.textContent].join();
+  const offsets = [...place.querySelectorAll(".scroll")].map((it) => it.scrollLeft);
   place.replaceChildren(...h("div", null, content).childNodes);
-  const successor = typing && [...place.querySelectorAll("input")].find((it) => it.name === typing.name);
+  place.querySelectorAll(".scroll").forEach((it, at) => (it.scrollLeft = offsets[at] ?? 0));
+  const successor = focused && [...place.querySelectorAll(focused.tagName)].find((it) => identity(it) === identity(focused));
   successor?.focus({ preventScroll: true });
-  successor?.setSelectionRange(typing.selectionStart, typing.selectionEnd);
+  successor?.setSelectionRange?.(focused.selectionStart, focused.selectionEnd);
 }
 
 const tile = (figure, words) => h("div.card", null, h("strong", null, figure), words);

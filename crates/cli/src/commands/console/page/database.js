@@ -36,7 +36,8 @@ export async function databaseView(fields) {
   ]);
   const { version } = moment.commit;
   // A link must show a colleague the same version, however much has been committed since.
-  history.replaceState(null, "", changed({ id: moment.id, at: version }));
+  history.replaceState(null, "", changed({ id: moment.id, at: version, ...(from && { from: from.commit.version }) }));
+  if (from) fields.set("from", from.commit.version);
 
   const marks = { at: microseconds(moment.commit.time), ...(from && { from: microseconds(from.commit.time) }) };
   const tab = ([name, [text]]) => h("a", { href: changed({ ...LOCAL, view: name }), "aria-current": name === view && "page" }, text);
@@ -49,6 +50,9 @@ export async function databaseView(fields) {
 }
 
 const momentInput = (name, value) => h("input", { name, value, size: 26, required: true, placeholder: "version, or 2027-01-04T09:00:00Z" });
+
+// A version may be typed as it is shown.
+const typedMoment = (text) => text.trim().replace(/^\d{1,3}(,\d{3})+$/, (version) => version.replaceAll(",", ""));
 
 function momentBar(database, { id, commit: { version }, previous, next, head }) {
   const at = (target) => ({ at: target, older: null });
@@ -63,7 +67,7 @@ function momentBar(database, { id, commit: { version }, previous, next, head }) 
     Object.entries({ database, version, token: token.get() }).map(([name, value]) => h("input", { type: "hidden", name, value })),
     h("button", null, "Download this version"));
   return row(
-    form((fields) => go(at(fields.get("at").trim())), h("label", null, "Version or time", momentInput("at", version)), h("button", null, "Go")),
+    form((fields) => go(at(typedMoment(fields.get("at")))), h("label", null, "Version or time", momentInput("at", version)), h("button", null, "Go")),
     button(previous !== null && at(previous), "←", "Previous version"),
     button(version < head && at(next), "→", "Next version"),
     button(at("now"), "Latest"),
@@ -161,7 +165,7 @@ function sqlTab({ database, version, moment: { id }, fields }) {
 function compareTab({ database, version, moment, fields }) {
   const from = fields.get("from") ?? String(moment.previous ?? Math.max(0, version - 1));
   const only = fields.get("table");
-  const submit = (fields) => go({ from: fields.get("from").trim(), at: fields.get("to").trim(), table: fields.get("table") || null });
+  const submit = (fields) => go({ from: typedMoment(fields.get("from")), at: typedMoment(fields.get("to")), table: fields.get("table") || null });
   const result = (diff) => {
     const parts = [diff.schema.length > 0 && schemaCard(diff.schema), ...diff.tables.map((it) => changesCard(it, only))].filter(Boolean);
     const [first, second] = [diff.from, diff.to].map((side) => [`version ${count(side.version)} (`, time(side.time), " UTC)"]);

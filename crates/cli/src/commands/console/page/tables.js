@@ -10,6 +10,7 @@ const collator = new Intl.Collator("en", { numeric: true });
  * @typedef {object} View
  * @property {number} sort The number from 1 of a column among those with headings, which is negative for descending, or 0 for none.
  * @property {string} find Only the rows that have this text are shown.
+ * @property {number} most So many rows are shown.
  */
 
 /**
@@ -31,18 +32,20 @@ const collator = new Intl.Collator("en", { numeric: true });
  */
 export function table(headings, rows, { name = "pagefold", isPart = false, rest = false, rowsAtFirst = 200, ...options } = {}) {
   /** @type {View} */
-  const view = { sort: 0, find: "", ...options.view };
+  const view = { sort: 0, find: "", most: rowsAtFirst, ...options.view };
   const labels = headings.flat(2).filter((it) => it !== false);
   const heads = labels.map(heading);
   const named = labels.flatMap((label, at) => (label === "" ? [] : [at]));
   const [body, foot, trouble] = ["tbody", "div", "div"].map((tag) => h(tag, null));
+  body.addEventListener("pointerover", markIfCut);
   const savesPart = rest && !options.csv;
 
-  const draw = (most = rowsAtFirst) => {
+  const draw = () => {
+    const { most } = view;
     const shown = isPart ? rows : arrange(rows, named, view);
     body.replaceChildren(...shown.slice(0, most));
     named.forEach((column, at) => (heads[column].ariaSort = view.sort === at + 1 ? "ascending" : view.sort === -at - 1 ? "descending" : null));
-    const more = h("button", { onclick: () => draw(most * 4) }, "Show more");
+    const more = h("button", { onclick: () => show({ most: most * 4 }) }, "Show more");
     if (shown.length > most) foot.replaceChildren(h("div.row.padded", null, quiet(`${count(most)} of ${count(shown.length)}`), spacer(), more));
     else foot.replaceChildren(shown.length || !view.find ? "" : message(rest ? "None of these rows matches." : "No row matches."));
     if (rest && view.find) foot.append(message(`Only these ${count(rows.length)} rows were searched. ${rest}`));
@@ -76,6 +79,15 @@ export function table(headings, rows, { name = "pagefold", isPart = false, rest 
   const saver = h("button", { onclick: () => save().catch((error) => trouble.replaceChildren(failure(error))) }, "Save as CSV");
   draw();
   return h("div", null, h("div.row.tools", null, filter, saver), trouble, h("div.scroll", null, h("table", null, h("thead", null, h("tr", null, heads)), body)), foot);
+}
+
+/**
+ * Such a cell shows its whole text under the pointer.
+ * @param {Event} event
+ */
+function markIfCut({ target }) {
+  const cell = /** @type {Element} */ (target).closest("td");
+  if (cell && cell.scrollWidth > cell.clientWidth) cell.classList.add("cut");
 }
 
 /**

@@ -59,7 +59,7 @@ function value([kind, text, whole], isChanged = false) {
 
 /** @param {Content} content */
 export function cell(content) {
-  const element = h(content[1].length > 50 ? "td.long" : "td", null, value(content));
+  const element = h("td", null, value(content));
   contents.set(element, content);
   return element;
 }

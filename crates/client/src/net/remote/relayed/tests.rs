@@ -68,6 +68,7 @@ fn play(script: &Mutex<Script>, mut socket: TcpStream) {
             let script = &mut *lock(script);
             let response = match frame.message {
                 Request::Transaction(.., step) => (script.steps.push(step), None).1,
+                _ if matches!(script.response, Some(Err(Refusal::Detached))) => None,
                 Request::CompareVia(..) => Some(Ok(Answer::ComparedBy(Comparison::Continues, OWNER))),
                 _ => Some(Ok(Answer::Done)),
             };
@@ -138,6 +139,36 @@ fn a_writer_leaves_a_silent_relay_and_gives_back_what_it_has_asked_for_there() {
     while !silent.has_had(|it| matches!(it, transaction::Request::End { .. })) {
         thread::sleep(SLICE);
     }
+}
+
+#[test]
+fn a_new_transaction_keeps_away_from_a_relay_that_has_left_another_thread_waiting() {
+    let (remote, [silent, other, _owner]) = line();
+    silent.respond(None);
+    let request = <Request>::Transaction(DatabaseId(1), remote.handle, LOCK);
+    let _waiting = Call::send(remote.course.current().unwrap(), None, &request, &|| false).unwrap();
+    thread::sleep(SLICE);
+    remote.course.reconsider();
+    assert_eq!(
+        remote.course.link(&remote.network, &mut remote.network.deadline()).unwrap().address,
+        other.address
+    );
+}
+
+#[test]
+fn relays_that_lack_an_owner_are_waited_for_beyond_a_second_while_that_is_silent() {
+    let (remote, [one, other, owner]) = line();
+    let Remote { network, route, course, .. } = &remote;
+    route.link(network, &mut network.deadline()).unwrap();
+    [one, other].iter().for_each(|it| it.respond(Some(Err(Refusal::Detached))));
+    owner.respond(None);
+    let since = Instant::now();
+    while let Some(Way { via: Some(via), .. }) = route.relays.ready_besides(None) {
+        via.relay.note(Condition::Detached(since));
+    }
+    course.reconsider();
+    while course.poll_relay(network, &mut network.deadline()).is_pending() {}
+    assert!(since.elapsed() >= Duration::from_secs(2));
 }
 
 #[test]

@@ -1,0 +1,401 @@
+//! One SQLite connection, which runs a caller's statements and says truly what came of each.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use pagefold_callbacks::sql::{is_any, tokens};
+use pagefold_sqlite::pagefold_take_commits;
+use rusqlite::fallible_iterator::FallibleIterator;
+use rusqlite::{Error, OpenFlags, Statement, ffi};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::alarm::{Alarm, Alarms};
+use crate::answer::{Room, Rows, json};
+use crate::confinement;
+use crate::counters::{self, Counters, Counts};
+use crate::failure::{Failure, Kind};
+use crate::memory::{Account, Charging};
+use crate::request::Arguments;
+
+const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
+const CACHED_STATEMENTS: usize = 64;
+/// A longer statement is not cached, and a longer message is cut.
+const LONG_TEXT: usize = 4096;
+
+const CHANGES: [&str; 5] = ["insert", "update", "delete", "replace", "with"];
+/// Like those, these leave nothing in a connection but its counters, once their transaction has ended.
+const TRACELESS: [&str; 8] =
+    ["select", "values", "begin", "commit", "end", "rollback", "savepoint", "release"];
+
+pub struct Connection {
+    /// `None` only while it is dropped.
+    db: Option<rusqlite::Connection>,
+    account: Arc<Account>,
+    alarm: Arc<Alarm>,
+    counters: Counters,
+    /// Whether the authorizer has refused anything in this statement.
+    has_refused: Arc<AtomicBool>,
+    /// Whether it may differ from a new one.
+    has_traces: bool,
+    /// How many transactions it has saved, or may have.
+    commits: Cell<u64>,
+}
+
+/// A moment between transactions, to which one that has lost can go back.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    counts: Counts,
+    commits: u64,
+}
+
+/// While this lives the connection has a request's time, and its tenant's memory.
+pub struct Working {
+    alarm: Arc<Alarm>,
+    _charging: Charging,
+}
+
+pub fn begins_with(sql: &str, words: &[&str]) -> bool {
+    tokens(sql.as_bytes()).next().is_some_and(|word| is_any(word, words))
+}
+
+impl Connection {
+    pub fn open(
+        uri: &str,
+        may_write: bool,
+        account: &Arc<Account>,
+        alarms: &Alarms,
+    ) -> Result<Self, Failure> {
+        let _charging = account.charging();
+        let access =
+            if may_write { OpenFlags::SQLITE_OPEN_READ_WRITE } else { OpenFlags::SQLITE_OPEN_READ_ONLY };
+        let open = || {
+            let flags = access | OpenFlags::SQLITE_OPEN_URI | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+            let mut db = rusqlite::Connection::open_with_flags(uri, flags)?;
+            db.busy_timeout(BUSY_TIMEOUT)?;
+            db.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
+            Ok((confinement::confine(&mut db)?, Counters::install(&db)?, db))
+        };
+        // The error's text has the URI, and so the token.
+        let (has_refused, counters, db) = open().map_err(|error: Error| match extended_code(&error) {
+            Some(ffi::SQLITE_NOMEM) => account.exhausted(),
+            _ => Kind::Unavailable.because("the database could not be opened; try again"),
+        })?;
+        let alarm = alarms.add(db.get_interrupt_handle());
+        Ok(Self {
+            db: Some(db),
+            account: account.clone(),
+            alarm,
+            counters,
+            has_refused,
+            has_traces: false,
+            commits: 0.into(),
+        })
+    }
+
+    fn db(&self) -> &rusqlite::Connection {
+        self.db.as_ref().expect("it is open")
+    }
+
+    pub fn work_until(&self, deadline: Instant) -> Working {
+        self.alarm.set(Some(deadline));
+        Working { alarm: self.alarm.clone(), _charging: self.account.charging() }
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        self.db().is_autocommit()
+    }
+
+    /// The connection, if SQL could not tell it from a new one.
+    pub fn renewed(self) -> Option<Self> {
+        let _charging = self.account.charging();
+        // The extension keeps the reason for a lone write that it has run again.
+        let has_reason = || self.may_have_saved() && !self.ask("pagefold_error").is_empty();
+        if self.has_traces || !self.is_autocommit() || has_reason() {
+            return None;
+        }
+        self.commits.set(0);
+        self.counters.set(self.db(), Counts::default());
+        counters::has_read(self.db(), true);
+        Some(self)
+    }
+
+    pub fn may_have_saved(&self) -> bool {
+        self.commits.get() > 0
+    }
+
+    /// Whether it has saved anything since this was last called, or may have.
+    fn count_commits(&self) -> bool {
+        let commits = pagefold_take_commits();
+        self.commits.update(|before| before + u64::from(commits));
+        commits > 0
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { counts: self.counters.get(self.db()), commits: self.commits.get() }
+    }
+
+    /// After a busy error. Whether other writers were its cause, and nothing has been saved since the mark.
+    pub fn has_lost_since(&self, mark: Mark) -> bool {
+        self.commits.get() == mark.commits && self.ask("pagefold_hindrance").is_empty()
+    }
+
+    /// Rolls back, and says whether that has worked.
+    pub fn go_back_to(&self, mark: Mark) -> bool {
+        let has_ended =
+            self.is_autocommit() || self.db().execute_batch("ROLLBACK").is_ok() && self.is_autocommit();
+        if has_ended {
+            self.counters.set(self.db(), mark.counts);
+        }
+        has_ended
+    }
+
+    /// `room` is for the answer.
+    pub fn execute(
+        &mut self,
+        sql: &str,
+        arguments: &Arguments,
+        wants_rows: bool,
+        room: &mut Room,
+    ) -> Result<Rows, Failure> {
+        let is_traceless = begins_with(sql, &TRACELESS) || begins_with(sql, &CHANGES);
+        self.has_traces |= !is_traceless;
+        self.attempt(sql, |this| {
+            let mut run = |statement: &mut Statement<'_>| {
+                bind(statement, arguments)?;
+                this.run(statement, begins_with(sql, &CHANGES), wants_rows, room)
+            };
+            // A pragma acts as it is prepared.
+            match is_traceless && sql.len() < LONG_TEXT {
+                true => run(&mut *this.db().prepare_cached(sql)?),
+                false => run(&mut this.db().prepare(sql)?),
+            }
+        })
+    }
+
+    /// Runs the statements of a script up to the first that fails.
+    pub fn execute_all(&mut self, script: &str, room: &mut Room) -> Result<(), Failure> {
+        self.has_traces = true;
+        self.attempt(script, |this| {
+            let mut statements = rusqlite::Batch::new(this.db(), script);
+            while let Some(mut statement) = statements.next()? {
+                this.check_time()?;
+                let used = room.used();
+                this.run(&mut statement, false, false, room)?;
+                room.go_back_to(used);
+                // It is known to be saved, and casts no doubt on a later failure.
+                this.count_commits();
+            }
+            Ok(())
+        })
+    }
+
+    /// Hrana's `DescribeResult`.
+    pub fn describe(&mut self, sql: &str, room: &mut Room) -> Result<String, Failure> {
+        self.has_traces = true;
+        self.attempt(sql, |this| {
+            // Preparing alone would go by the schema that an earlier stream has read.
+            this.db().execute_batch("SELECT 1 FROM sqlite_schema LIMIT 0")?;
+            let statement = this.db().prepare(sql)?;
+            let parameters =
+                (1..=statement.parameter_count()).map(|at| json!({"name": statement.parameter_name(at)}));
+            let description = json(&json!({
+                "params": Vec::from_iter(parameters),
+                "cols": columns(&statement),
+                "is_explain": statement.is_explain() != 0,
+                "is_readonly": statement.readonly(),
+            }));
+            room.take_for_result(&description)?;
+            Ok(description)
+        })
+    }
+
+    fn check_time(&self) -> Result<(), Failure> {
+        match self.alarm.is_due() {
+            true => Err(Kind::TooSlow.because("the request has had its time, and was stopped")),
+            false => Ok(()),
+        }
+    }
+
+    /// Every use of a caller's SQL goes through here, where a failure that follows a commit becomes an unknown outcome.
+    fn attempt<T>(&mut self, sql: &str, work: impl FnOnce(&Self) -> Result<T, Fault>) -> Result<T, Failure> {
+        self.check_time()?;
+        if sql.contains('\0') {
+            return Err(Kind::Invalid
+                .because("SQLite would ignore the SQL after its NUL; pass such text as an argument"));
+        }
+        pagefold_take_commits();
+        self.has_refused.store(false, Relaxed);
+        let result = self.forget_earlier_version(sql).and_then(|()| work(self));
+        let has_saved = self.count_commits();
+        result.map_err(|fault| {
+            let failure = match fault {
+                Fault::Ours(failure) => failure,
+                Fault::Sqlite(error) => self.explain(&error),
+            };
+            let is_constraint = failure.kind == Kind::Sqlite(ffi::SQLITE_CONSTRAINT as u8);
+            self.has_traces |= !is_constraint;
+            // `OR FAIL` saves the rows before the one that breaks a constraint.
+            match has_saved && !is_constraint && failure.kind != Kind::Unknown {
+                true => Failure::unknown(failure.message),
+                false => failure,
+            }
+        })
+    }
+
+    /// `PRAGMA pagefold_version` would give what an earlier stream has read, until this one has read something.
+    fn forget_earlier_version(&self, sql: &str) -> Result<(), Fault> {
+        let asks = || tokens(sql.as_bytes()).any(|word| is_any(word, &["pagefold_version", "pagefold_time"]));
+        if begins_with(sql, &["pragma"]) && asks() && !counters::has_read(self.db(), false) {
+            self.db().execute_batch("PRAGMA schema_version")?;
+        }
+        Ok(())
+    }
+
+    fn run(
+        &self,
+        statement: &mut Statement<'_>,
+        may_change: bool,
+        wants_rows: bool,
+        room: &mut Room,
+    ) -> Result<Rows, Fault> {
+        let (mut answer, writes) = (Rows::default(), !statement.readonly());
+        // Nothing may fail once a write has ended. Only a change of the schema meanwhile can make this too little.
+        answer.columns = json(&columns(statement));
+        room.take_for_result(&answer.columns)?;
+        let preparations = statement.get_status(rusqlite::StatementStatus::RePrepare);
+        let mut rows = statement.raw_query();
+        while let Some(row) = rows.next()? {
+            if wants_rows && let Err(failure) = answer.push(row, room) {
+                // A reset would save a write that has `RETURNING`. An interrupted step undoes it.
+                self.alarm.ring();
+                _ = rows.next();
+                return Err(failure.into());
+            }
+        }
+        drop(rows);
+        if statement.get_status(rusqlite::StatementStatus::RePrepare) != preparations {
+            answer.columns = json(&columns(statement));
+        }
+        if writes && may_change {
+            self.counters.note_change();
+            (answer.changes, answer.rowid) = (self.db().changes(), Some(self.db().last_insert_rowid()));
+        }
+        Ok(answer)
+    }
+
+    fn explain(&self, error: &Error) -> Failure {
+        let mut message = match error {
+            Error::Empty => "there is no statement in that SQL".into(),
+            Error::MultipleStatement => "send one statement at a time, or a sequence".into(),
+            Error::SqlInputError { msg, .. } => msg.clone(),
+            error => error.to_string(),
+        };
+        message.truncate(message.floor_char_boundary(LONG_TEXT));
+        let Some(code) = extended_code(error) else { return Kind::Invalid.because(message) };
+        let kind = Kind::Sqlite(code as u8);
+        // The extension's own words for what SQLite can only name.
+        let with_reason =
+            || [message.clone(), self.ask("pagefold_error")].join(": ").trim_end_matches(": ").to_owned();
+        match code & 0xff {
+            _ if code == ffi::SQLITE_IOERR_FSYNC => Failure::unknown(self.ask("pagefold_error")),
+            ffi::SQLITE_INTERRUPT if let Err(late) = self.check_time() => late,
+            ffi::SQLITE_NOMEM => self.account.exhausted(),
+            ffi::SQLITE_BUSY => Kind::Busy.because(with_reason()),
+            ffi::SQLITE_AUTH | ffi::SQLITE_ERROR if self.has_refused.load(Relaxed) => {
+                kind.because(confinement::REFUSAL)
+            }
+            ffi::SQLITE_IOERR | ffi::SQLITE_CANTOPEN | ffi::SQLITE_AUTH => kind.because(with_reason()),
+            _ => kind.because(message),
+        }
+    }
+
+    fn ask(&self, pragma: &str) -> String {
+        self.db().pragma_query_value(None, pragma, |row| row.get(0)).unwrap_or_default()
+    }
+}
+
+/// Closing rolls back, and frees every lock.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let _charging = self.account.charging();
+        self.db = None;
+    }
+}
+
+impl Drop for Working {
+    fn drop(&mut self) {
+        self.alarm.set(None);
+    }
+}
+
+enum Fault {
+    Ours(Failure),
+    Sqlite(Error),
+}
+
+impl From<Failure> for Fault {
+    fn from(failure: Failure) -> Self {
+        Self::Ours(failure)
+    }
+}
+
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        Self::Sqlite(error)
+    }
+}
+
+fn extended_code(error: &Error) -> Option<i32> {
+    match error {
+        Error::SqliteFailure(error, _) | Error::SqlInputError { error, .. } => {
+            Some(error.extended_code.get())
+        }
+        _ => None,
+    }
+}
+
+#[derive(Serialize)]
+struct Column {
+    name: String,
+    decltype: Option<String>,
+}
+
+fn columns(statement: &Statement<'_>) -> Vec<Column> {
+    let column = |it: rusqlite::Column<'_>| Column {
+        name: it.name().into(),
+        decltype: it.decl_type().map(Into::into),
+    };
+    statement.columns().map(column).collect()
+}
+
+/// Each parameter must get an argument, and each argument a parameter. A name goes before a place.
+fn bind(statement: &mut Statement<'_>, Arguments { by_place, by_name }: &Arguments) -> Result<(), Fault> {
+    let count = statement.parameter_count();
+    let wrong = |why: String| Err(Kind::Invalid.because(why).into());
+    if by_place.len() > count {
+        return wrong(format!(
+            "the statement has {count} parameters, and was given {} arguments",
+            by_place.len()
+        ));
+    }
+    let mut values = Vec::from_iter((0..count).map(|at| by_place.get(at)));
+    for named in by_name {
+        let mut is_used = false;
+        for sign in ["", ":", "@", "$"] {
+            if let Some(place) = statement.parameter_index(&format!("{sign}{}", named.name))? {
+                (values[place - 1], is_used) = (Some(&named.value), true);
+            }
+        }
+        if !is_used {
+            return wrong(format!("the statement has no parameter named {:.100}", named.name));
+        }
+    }
+    for (place, value) in (1..).zip(values) {
+        let Some(value) = value else { return wrong(format!("parameter {place} has no argument")) };
+        statement.raw_bind_parameter::<usize, _>(place, value.for_sqlite())?;
+    }
+    Ok(())
+}

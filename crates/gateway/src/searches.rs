@@ -1,0 +1,77 @@
+//! A bound on SQLite's functions that look for one text in another.
+//!
+//! Their time grows with the product of two lengths, and no interruption ends a call. So each is replaced by one that checks that
+//! product, and then has a second connection make SQLite's own call.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rusqlite::functions::{Context, FunctionFlags};
+use rusqlite::limits::Limit;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, Error, Result, params_from_iter};
+
+use crate::value::Value;
+
+/// The longest value and 256 bytes, or two of 64 KiB. The slowest of them takes about ten seconds for that.
+const MOST_PRODUCT: u64 = 1 << 32;
+/// For `LIKE` and `GLOB`, which would use no index if they were replaced.
+const LONGEST_PATTERN: i32 = 1000;
+
+/// With their numbers of arguments.
+const SEARCHES: [(&str, u8); 6] =
+    [("instr", 2), ("ltrim", 2), ("replace", 3), ("rtrim", 2), ("trim", 2), ("unhex", 2)];
+
+pub fn bound(db: &Connection) -> Result<()> {
+    db.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, LONGEST_PATTERN)?;
+    let originals = Arc::new(Originals { db: None.into(), longest: db.limit(Limit::SQLITE_LIMIT_LENGTH)? });
+    let flags =
+        FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
+    for (name, count) in SEARCHES {
+        let originals = originals.clone();
+        let sql = format!("SELECT {name}({})", vec!["?"; count.into()].join(","));
+        db.create_scalar_function(name, count.into(), flags, move |call| {
+            if length(call.get_raw(0)) * length(call.get_raw(1)) > MOST_PRODUCT {
+                let why =
+                    format!("the lengths of the two texts for {name}() multiply to over {MOST_PRODUCT}");
+                return Err(Error::UserFunctionError(why.into()));
+            }
+            // Given words too, rusqlite would lose the code.
+            originals.call(&sql, call).map_err(|error| match error {
+                Error::SqliteFailure(code, _) => Error::SqliteFailure(code, None),
+                error => error,
+            })
+        })?;
+    }
+    Ok(())
+}
+
+fn length(value: ValueRef<'_>) -> u64 {
+    match value {
+        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => bytes.len() as u64,
+        _ => 0,
+    }
+}
+
+/// SQLite's own functions.
+struct Originals {
+    /// Opened at the first call.
+    db: Mutex<Option<Connection>>,
+    longest: i32,
+}
+
+impl Originals {
+    fn call(&self, sql: &str, call: &Context<'_>) -> Result<Value> {
+        let mut db = self.db.lock();
+        let db = match &mut *db {
+            Some(db) => db,
+            none => {
+                let db = Connection::open_in_memory()?;
+                db.set_limit(Limit::SQLITE_LIMIT_LENGTH, self.longest)?;
+                none.insert(db)
+            }
+        };
+        let arguments = params_from_iter((0..call.len()).map(|at| call.get_raw(at)));
+        db.prepare_cached(sql)?.query_row(arguments, |row| row.get_ref(0).map(Value::from))
+    }
+}

@@ -1,0 +1,4 @@
+//! Whether this machine's date can be trusted.
+
+pub(crate) mod trusted_clock;
+pub(crate) mod witnesses;

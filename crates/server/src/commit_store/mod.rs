@@ -1,0 +1,5 @@
+//! The commit store as a server uses it: its groups, its small records, and the writer of each group's log.
+
+pub(crate) mod groups;
+pub(crate) mod keys;
+pub(crate) mod log;

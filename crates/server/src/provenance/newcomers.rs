@@ -1,0 +1,133 @@
+//! Keeping a copy of a stopped cluster from deleting the original's history.
+//!
+//! Servers on such a copy read what the original's would after a restart, but their disks are new. So a server is a
+//! *newcomer* until it has run beside one that is not, or an operator has said that the earlier ones are gone. A newcomer
+//! does everything but delete, inside its window, the history of a database that was there before it.
+//! See journal/copies-of-a-cluster.md.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagefold_format::Timestamp;
+use pagefold_protocol::admin::Listing;
+use pagefold_protocol::{ProtocolVersion, Refusal};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::commit_store::groups::Groups;
+use crate::peers::members;
+use crate::peers::members::cache::{By, Cache, OwnCache};
+
+const LOOK_EVERY: Duration = Duration::from_secs(3);
+const UPGRADE_POLL: Duration = Duration::from_millis(200);
+const TO_CONNECT: Duration = Duration::from_secs(1);
+const TO_TAKE_ADDRESS: Duration = Duration::from_secs(2);
+const MOST_PROBES: usize = 16;
+
+/// Whether this server is one.
+pub struct Newcomer<'a> {
+    groups: &'a Groups,
+    own: Option<&'a Cache>,
+    /// The date at this server's start.
+    started: Timestamp,
+}
+
+impl<'a> Newcomer<'a> {
+    pub fn new(groups: &'a Groups, cache: &'a OwnCache) -> Self {
+        Self { groups, own: cache.disk.get(), started: cache.since }
+    }
+
+    /// Ends once it is none.
+    pub async fn settle_in(self) {
+        while !self.groups.upgrade().is_complete(ProtocolVersion::V7) {
+            sleep(UPGRADE_POLL).await;
+        }
+        while !self.is_known().await.unwrap_or(false) {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Fails unless this server may cut a database's history short.
+    pub async fn allow_deletion(&self, Listing { name, created, .. }: &Listing) -> Result<(), Refusal> {
+        if *created >= self.started || self.is_known().await? {
+            return Ok(());
+        }
+        Err(Refusal::Invalid(format!(
+            "nothing of {name} was deleted: this cluster has started again on new disks alone, so it may be a copy that \
+             shares its original's pack store. A plain `drop` works, and can be undone. If the earlier servers will never \
+             start again, say so with `pagefold gc NAME --purge --forget-stopped-servers` on any database"
+        )))
+    }
+
+    /// Makes it none.
+    pub async fn accept(&self) -> Result<(), Refusal> {
+        let Some(own) = self.disk() else { return Ok(()) };
+        By::Known.key(&self.groups.first(), Some(own)).set(Some(own)).await
+    }
+
+    /// A lone server has none to be known by, since its commit store is on it.
+    fn disk(&self) -> Option<&Cache> {
+        self.own.filter(|_| self.groups.upgrade().is_complete(ProtocolVersion::V7))
+    }
+
+    async fn is_known(&self) -> Result<bool, Refusal> {
+        let (first, Some(own)) = (self.groups.first(), self.disk()) else { return Ok(true) };
+        match By::Known.key(&first, Some(own)).get().await? {
+            Some(noted) if noted == *own => return Ok(true),
+            Some(_) => return self.accept().await.map(|()| true),
+            None => {}
+        }
+        let known = self.take_address().await?;
+        if !known.is_empty() {
+            let others = known.into_iter().map(|it| it.address).filter(|it| *it != own.address);
+            let running = self.running_at(others.collect()).await;
+            // A newcomer that has answered there had taken the address before.
+            if !By::Known.all(&first).await?.iter().any(|it| running.contains(&it.address)) {
+                return Ok(false);
+            }
+        }
+        self.accept().await.map(|()| true)
+    }
+
+    /// For a server that is about to answer, so that no newcomer takes it for the one that had its address.
+    pub async fn before_serving(&self) {
+        if self.disk().is_some() {
+            _ = timeout(TO_TAKE_ADDRESS, self.take_address()).await;
+        }
+    }
+
+    /// Takes this server's address from the other known disks, and returns all as they were.
+    async fn take_address(&self) -> Result<Vec<Cache>, Refusal> {
+        let first = self.groups.first();
+        let known = By::Known.all(&first).await?;
+        let had_it =
+            |it: &&Cache| self.own.is_some_and(|own| it.address == own.address && it.place != own.place);
+        for earlier in known.iter().filter(had_it) {
+            let nowhere = Cache { place: earlier.place, address: String::new() };
+            By::Known.key(&first, Some(earlier)).swap(Some(earlier), Some(&nowhere)).await?;
+        }
+        Ok(known)
+    }
+
+    /// Some of these addresses at which a server runs. One that has crashed is still a member.
+    async fn running_at(&self, addresses: BTreeSet<String>) -> BTreeSet<String> {
+        let groups = self.groups.all();
+        let pools = join_all(groups.iter().map(|group| members::all(group))).await;
+        let mut others = Vec::from_iter(pools.into_iter().flatten().flatten().map(|it| it.address));
+        others.retain(|it| addresses.contains(it));
+        fastrand::shuffle(&mut others);
+        others.truncate(MOST_PROBES);
+        let probe =
+            |it: String| async move { timeout(TO_CONNECT, hang_up_on(&it)).await.ok()?.ok().map(|_| it) };
+        join_all(others.into_iter().map(probe)).await.into_iter().flatten().collect()
+    }
+}
+
+/// Ends once the server has seen the call. One that is still starting listens, but takes none.
+async fn hang_up_on(address: &str) -> std::io::Result<usize> {
+    let mut stream = TcpStream::connect(address).await?;
+    stream.shutdown().await?;
+    stream.read(&mut [0]).await
+}
