@@ -17,7 +17,7 @@ use crate::answer::{Room, Rows, json};
 use crate::confinement;
 use crate::counters::{self, Counters, Counts};
 use crate::failure::{Failure, Kind};
-use crate::memory::{Account, Charging};
+use crate::memory::{self, Account, Charging};
 use crate::request::Arguments;
 
 const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -83,7 +83,7 @@ impl Connection {
             Some(ffi::SQLITE_NOMEM) => account.exhausted(),
             _ => Kind::Unavailable.because("the database could not be opened; try again"),
         })?;
-        let alarm = alarms.add(db.get_interrupt_handle());
+        let alarm = alarms.add(&db);
         Ok(Self {
             db: Some(db),
             account: account.clone(),
@@ -113,7 +113,7 @@ impl Connection {
         let _charging = self.account.charging();
         // The extension keeps the reason for a lone write that it has run again.
         let has_reason = || self.may_have_saved() && !self.ask("pagefold_error").is_empty();
-        if self.has_traces || !self.is_autocommit() || has_reason() {
+        if self.has_traces || self.alarm.is_starving() || !self.is_autocommit() || has_reason() {
             return None;
         }
         self.commits.set(0);
@@ -228,7 +228,9 @@ impl Connection {
         }
         pagefold_take_commits();
         self.has_refused.store(false, Relaxed);
+        let heeding = memory::heed(&self.alarm);
         let result = self.forget_earlier_version(sql).and_then(|()| work(self));
+        drop(heeding);
         let has_saved = self.count_commits();
         result.map_err(|fault| {
             let failure = match fault {
@@ -302,6 +304,12 @@ impl Connection {
         match code & 0xff {
             _ if code == ffi::SQLITE_IOERR_FSYNC => Failure::unknown(self.ask("pagefold_error")),
             ffi::SQLITE_INTERRUPT if let Err(late) = self.check_time() => late,
+            ffi::SQLITE_NOMEM | ffi::SQLITE_ERROR
+                if self.alarm.is_starving()
+                    && let Err(late) = self.check_time() =>
+            {
+                late
+            }
             ffi::SQLITE_NOMEM => self.account.exhausted(),
             ffi::SQLITE_BUSY => Kind::Busy.because(with_reason()),
             ffi::SQLITE_AUTH | ffi::SQLITE_ERROR if self.has_refused.load(Relaxed) => {
@@ -321,6 +329,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         let _charging = self.account.charging();
+        self.alarm.set(None);
         self.db = None;
     }
 }

@@ -15,6 +15,7 @@
 //! `management` creates, forks and drops databases.
 
 mod address;
+#[allow(unsafe_code)]
 mod alarm;
 mod answer;
 mod batch;

@@ -13,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, ensure};
 use rusqlite::ffi::{self, sqlite3_mem_methods};
 
+use crate::alarm::Alarm;
 use crate::failure::{Failure, Kind};
 
 /// One tenant may have this fraction of the whole.
@@ -35,6 +36,21 @@ pub struct Charging(Option<Arc<Account>>);
 
 thread_local! {
     static CURRENT: RefCell<Option<Arc<Account>>> = const { RefCell::new(None) };
+    static ALARM: RefCell<Option<Arc<Alarm>>> = const { RefCell::new(None) };
+}
+
+/// SQLite gets no more memory on this thread once an alarm is starving it, until this is dropped.
+pub struct Heeding(());
+
+pub fn heed(alarm: &Arc<Alarm>) -> Heeding {
+    ALARM.set(Some(alarm.clone()));
+    Heeding(())
+}
+
+impl Drop for Heeding {
+    fn drop(&mut self) {
+        ALARM.set(None);
+    }
 }
 
 impl Account {
@@ -149,7 +165,8 @@ pub fn count_sqlites() -> anyhow::Result<()> {
 fn counted(old: c_int, new: c_int, change: impl FnOnce(&Inner) -> *mut c_void) -> *mut c_void {
     CURRENT.with_borrow(|account| {
         let (inner, growth) = (INNER.wait(), i64::from(new) - i64::from(old));
-        if growth > 0 && account.as_ref().is_some_and(|it| !it.has_room(growth)) {
+        let is_starved = || ALARM.with_borrow(|alarm| alarm.as_ref().is_some_and(|it| it.is_starving()));
+        if growth > 0 && account.as_ref().is_some_and(|it| !it.has_room(growth) || is_starved()) {
             return null_mut();
         }
         let block = change(inner);

@@ -1,4 +1,4 @@
-//! A bound on SQLite's functions that look for one text in another.
+//! A bound on SQLite's functions that look for one text in another, or for the keys of one JSON object in another.
 //!
 //! Their time grows with the product of two lengths, and no interruption ends a call. So each is replaced by one that checks that
 //! product, and then has a second connection make SQLite's own call.
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Error, Result, params_from_iter};
+use rusqlite::{Connection, Error, ErrorCode, Result, params_from_iter};
 
 use crate::value::Value;
 
@@ -18,9 +18,16 @@ const MOST_PRODUCT: u64 = 1 << 32;
 /// For `LIKE` and `GLOB`, which would use no index if they were replaced.
 const LONGEST_PATTERN: i32 = 1000;
 
+/// A step of a patch compares two keys, and not two bytes. With their values, each has about this many.
+const KEY_BYTES: u64 = 4;
+/// It tells other JSON functions that a text is JSON, and no string.
+const JSON_SUBTYPE: u32 = b'J' as u32;
+
 /// With their numbers of arguments.
-const SEARCHES: [(&str, u8); 6] =
-    [("instr", 2), ("ltrim", 2), ("replace", 3), ("rtrim", 2), ("trim", 2), ("unhex", 2)];
+#[rustfmt::skip]
+const SEARCHES: [(&str, u8); 8] = [
+    ("instr", 2), ("json_patch", 2), ("jsonb_patch", 2), ("ltrim", 2), ("replace", 3), ("rtrim", 2), ("trim", 2), ("unhex", 2),
+];
 
 pub fn bound(db: &Connection) -> Result<()> {
     db.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, LONGEST_PATTERN)?;
@@ -30,17 +37,28 @@ pub fn bound(db: &Connection) -> Result<()> {
     for (name, count) in SEARCHES {
         let originals = originals.clone();
         let sql = format!("SELECT {name}({})", vec!["?"; count.into()].join(","));
+        let subtype = (name == "json_patch").then_some(JSON_SUBTYPE);
+        let flags = subtype.map_or(flags, |_| flags | FunctionFlags::SQLITE_RESULT_SUBTYPE);
         db.create_scalar_function(name, count.into(), flags, move |call| {
-            if length(call.get_raw(0)) * length(call.get_raw(1)) > MOST_PRODUCT {
-                let why =
-                    format!("the lengths of the two texts for {name}() multiply to over {MOST_PRODUCT}");
+            let [text, sought] = [0, 1].map(|at| length(call.get_raw(at)));
+            // A patch's keys are also looked for among those that it has added.
+            let is_patch = name.ends_with("_patch");
+            let product = if is_patch { (text + sought) * sought / KEY_BYTES.pow(2) } else { text * sought };
+            if product > MOST_PRODUCT {
+                let why = format!(
+                    "the lengths of the two texts for {name}() multiply to more than the gateway allows"
+                );
                 return Err(Error::UserFunctionError(why.into()));
             }
             // Given words too, rusqlite would lose the code.
-            originals.call(&sql, call).map_err(|error| match error {
-                Error::SqliteFailure(code, _) => Error::SqliteFailure(code, None),
+            let value = originals.call(&sql, call).map_err(|error| match error {
+                Error::SqliteFailure(code, _) if code.code != ErrorCode::Unknown => {
+                    Error::SqliteFailure(code, None)
+                }
                 error => error,
-            })
+            })?;
+            let subtype = subtype.filter(|_| value != Value::Null);
+            Ok((value, subtype))
         })?;
     }
     Ok(())

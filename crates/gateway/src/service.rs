@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use pagefold_client::Name;
 use pagefold_web::Permit;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::address::Address;
 use crate::alarm::Alarms;
@@ -24,9 +24,6 @@ use crate::streams::Streams;
 
 /// How often statements and streams are held against their limits on time.
 const TICK: Duration = Duration::from_millis(100);
-/// No interruption ends a wait for the cluster, or one of SQLite's instructions. So long after its time, a caller is answered
-/// without them.
-const GRACE: Duration = Duration::from_secs(10);
 const PANICKED: &str = "the gateway has failed at this request";
 
 pub struct Service {
@@ -69,6 +66,9 @@ impl Service {
     }
 
     /// This goes on if the caller hangs up, and its stream then waits out its limit. `charge` is for the request's memory.
+    ///
+    /// The answer always waits for the SQL to end. Until then that may still commit, behind the back of a caller who has been
+    /// told of an unknown outcome, has looked, and has repeated it.
     pub async fn run_sql(
         self: Arc<Self>,
         caller: Arc<Caller>,
@@ -80,7 +80,7 @@ impl Service {
             Some(baton) => Start::Old(self.streams.take(&baton, &caller, &address)?.into()),
             None => Start::New(self.streams.place_for(&caller).await?),
         };
-        let (deadline, longest) = (Instant::now() + self.request_time, self.request_time + GRACE);
+        let deadline = Instant::now() + self.request_time;
         let answer = spawn_blocking(move || {
             let Served { stream, room, replies } = match start {
                 Start::Old(stream) => self.serve(*stream, &requests, deadline),
@@ -89,8 +89,7 @@ impl Service {
             drop((requests, charge));
             Ok(room.into_answer(form, self.streams.put(stream).as_deref(), &replies))
         });
-        let late = |_| Failure::unknown("the request has had its time, and could not be stopped");
-        timeout(longest, answer).await.map_err(late)?.map_err(|_| Failure::unknown(PANICKED))?
+        answer.await.map_err(|_| Failure::unknown(PANICKED))?
     }
 
     fn serve_new(

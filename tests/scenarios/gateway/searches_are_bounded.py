@@ -1,6 +1,7 @@
 """No interruption ends a call, so a search of one long text for another is refused. Others give what SQLite's do."""
 
 import itertools
+import json
 
 from rig.connections import connect
 from rig.gateway import Stream, gateway, refusal
@@ -20,6 +21,10 @@ for operator in ["LIKE", "GLOB"]:
 assert db.once("SELECT instr(hex(zeroblob(8000000)) || ?1, ?1)", "x" * 200) == [(16_000_001,)]
 assert db.once("SELECT unhex('00-ff', '-')") == [(b"\0\xff",)]
 assert refusal(db.once, "SELECT replace(?1, 'x', ?1)", "x" * 5000).code == "SQLITE_TOOBIG"
+for patch in ["json_patch", "jsonb_patch"]:
+    assert "multiply" in refusal(db.once, f"SELECT {patch}('{{}}', ?)", json.dumps(dict.fromkeys(range(30_000), 1))).message
+    assert db.once(f"SELECT json_array({patch}(?, ?), {patch}(NULL, 1))", '{"a":1}', '{"b":2}') == [('[{"a":1,"b":2},null]',)]
+    assert "malformed JSON" in refusal(db.once, f"SELECT {patch}('{{', 1)").message
 
 # An index that either side has written must do for the other.
 db.once("CREATE INDEX by_searches ON t(instr(a, b), trim(a, b))")
