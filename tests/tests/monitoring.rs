@@ -123,6 +123,9 @@ fn hot_suggests_the_kind_of_ids_that_would_help_each_table() {
     assert_eq!(told("pagefold set shop ids declared"), ["table named"]);
     pagefold.command(&["set", "shop", "ids", "loose"]);
     assert!(told("pagefold set").is_empty());
+    pagefold.command(&["set", "shop", "ids", "loose", "--exact", "counted,named"]);
+    assert_eq!(told("keeps exact ids"), ["table counted", "table named"]);
+    assert_eq!(told("`pagefold set shop ids loose --exact named`"), ["table counted"]);
 }
 
 /// What `obstacles.py` has logged on standard error, and what an operator is then shown.

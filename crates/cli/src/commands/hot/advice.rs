@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 
-use pagefold_client::{Activity, DatabaseSettings, Ids, TreeReport, Validation, ValidationReport};
+use pagefold_client::{Activity, IdChoice, Ids, TreeReport, Validation, ValidationReport};
 use pagefold_format::PageNo;
 use pagefold_inspect::TreeKind;
 
@@ -17,7 +17,8 @@ const BOTTLENECK_SHARE: f64 = 0.01;
 pub struct Advisor<'a> {
     pub activity: Activity,
     pub validation: &'a ValidationReport,
-    pub settings: DatabaseSettings,
+    pub validation_setting: Validation,
+    pub ids: IdChoice,
     /// Empty if the schema can't be read.
     pub kinds: HashMap<PageNo, TreeKind>,
 }
@@ -37,25 +38,24 @@ impl Advisor<'_> {
                  {} Failing that, drop the keyword.",
                 self.way_to_rows()
             ),
-            kind if is_appended_to(report) => self.on_appends(kind),
-            kind if report.conflicts > report.waits => self.on_conflicts(kind),
+            _ if is_appended_to(report) => self.on_appends(report.root),
+            _ if report.conflicts > report.waits => self.on_conflicts(report.root),
             _ => self.on_waits(),
         }
     }
 
     /// Whether a tree may be why locks on others are held for long: its writers queue for it while they hold those.
     pub fn is_bottleneck(&self, report: &TreeReport) -> bool {
-        let kind = self.kinds.get(&report.root);
-        let is_queue = matches!(kind, Some(TreeKind::FullText(_)))
-            || is_appended_to(report) && self.way_to_loose_ids(kind).is_some();
+        let is_queue = matches!(self.kinds.get(&report.root), Some(TreeKind::FullText(_)))
+            || is_appended_to(report) && self.way_to_loose_ids(report.root).is_some();
         is_queue && report.waited > self.activity.waited.mul_f64(BOTTLENECK_SHARE)
     }
 
-    fn on_appends(&self, kind: Option<&TreeKind>) -> String {
-        if let Some(cure) = self.way_to_loose_ids(kind) {
+    fn on_appends(&self, root: PageNo) -> String {
+        if let Some(cure) = self.way_to_loose_ids(root) {
             return format!("Inserts wait for each other's rowids. {cure}");
         }
-        let otherwise = match kind {
+        let otherwise = match self.kinds.get(&root) {
             Some(TreeKind::HiddenRowid) => {
                 "make the table WITHOUT ROWID, so that its own key places its rows"
             }
@@ -70,7 +70,7 @@ impl Advisor<'_> {
         )
     }
 
-    fn on_conflicts(&self, kind: Option<&TreeKind>) -> String {
+    fn on_conflicts(&self, root: PageNo) -> String {
         let mut advice = String::from(
             "Transactions read this and then find it changed. Keep them short, read no more rows than they need, \
              and if any that write start with plain BEGIN, make it BEGIN IMMEDIATE.",
@@ -78,7 +78,7 @@ impl Advisor<'_> {
         if self.is_mostly_by_pages() {
             advice +=
                 &format!(" By pages, a change to a neighbouring row counts too. {}", self.way_to_rows());
-        } else if let Some(cure) = self.way_to_loose_ids(kind) {
+        } else if let Some(cure) = self.way_to_loose_ids(root) {
             advice += &format!(" An insert also loses when another takes its rowid. {cure}");
         }
         advice
@@ -106,16 +106,19 @@ impl Advisor<'_> {
     }
 
     /// How a table's inserts could stop depending on each other's rowids, if they now do. Only rows have loose ids.
-    fn way_to_loose_ids(&self, kind: Option<&TreeKind>) -> Option<String> {
+    fn way_to_loose_ids(&self, root: PageNo) -> Option<String> {
         let set = |ids: &str| format!("`pagefold set {} ids {ids}`", self.activity.name);
-        let ids = self.settings.ids;
-        let out_of_order = match kind.filter(|_| !self.is_mostly_by_pages())? {
+        let ids = self.ids.ids;
+        let out_of_order = match self.kinds.get(&root).filter(|_| !self.is_mostly_by_pages())? {
+            TreeKind::HiddenRowid | TreeKind::IntegerKey | TreeKind::Keyless if ids == Ids::Loose => {
+                return self.way_off_exact_list(root);
+            }
             TreeKind::HiddenRowid if matches!(ids, Ids::Exact | Ids::Ordered) => format!(
                 "The table has a hidden rowid beside its primary key. If those may have gaps and commit out of order, \
                  so that polling with `rowid > ?` would miss rows, run {}, or make the table WITHOUT ROWID.",
                 set("declared")
             ),
-            TreeKind::IntegerKey | TreeKind::Keyless if ids != Ids::Loose => format!(
+            TreeKind::IntegerKey | TreeKind::Keyless => format!(
                 "If every id that SQLite assigns in this database may have gaps and commit out of order, run {}. Add \
                  `--exact TABLE,TABLE` for any that must not.",
                 set("loose")
@@ -132,14 +135,34 @@ impl Advisor<'_> {
         })
     }
 
+    /// The same under `ids loose`, where a table has exact ids only by `--exact`.
+    fn way_off_exact_list(&self, root: PageNo) -> Option<String> {
+        let (database, exact) = (&self.activity.name, &self.ids.exact);
+        if !exact.missing.is_empty() {
+            return Some(format!(
+                "Every table has exact ids, since it is not known what has become of {}. Run `pagefold set {database} ids \
+                 loose --exact TABLE,TABLE` again.",
+                exact.missing.join(", ")
+            ));
+        }
+        let (tree, _) = self.activity.trees.iter().find(|(_, report)| report.root == root)?;
+        let table = tree.strip_prefix("table ")?;
+        let mut rest = self.ids.clone();
+        rest.exact.names.remove(exact.names.iter().position(|it| it.eq_ignore_ascii_case(table))?);
+        Some(format!(
+            "This table keeps exact ids, as `--exact` asks. Insert into it late in the transaction, and the same number of rows \
+             each time. If its ids may have gaps and commit out of order after all, run `pagefold set {database} ids {rest}`."
+        ))
+    }
+
     /// This goes by statements, since a lone writer's commits are pages too, and hold up nobody.
     fn is_mostly_by_pages(&self) -> bool {
         let statements = &self.validation.statements;
-        self.settings.validation == Validation::Pages || statements.by_pages > statements.by_rows
+        self.validation_setting == Validation::Pages || statements.by_pages > statements.by_rows
     }
 
     fn way_to_rows(&self) -> String {
-        match self.settings.validation {
+        match self.validation_setting {
             Validation::Pages => {
                 format!(
                     "Validation by rows is off: `pagefold set {} validation columns`.",
@@ -177,6 +200,15 @@ mod tests {
 
     /// The advice on `asked`, where inserts queue in `orders`, which is of this kind.
     fn advice(kind: TreeKind, ids: Ids, validation: Validation, asked: TreeReport) -> String {
+        advice_under(kind, IdChoice { ids, exact: Default::default() }, validation, asked)
+    }
+
+    fn advice_under(
+        kind: TreeKind,
+        ids: IdChoice,
+        validation_setting: Validation,
+        asked: TreeReport,
+    ) -> String {
         let activity = Activity {
             name: "shop".parse().unwrap(),
             epoch: Default::default(),
@@ -190,9 +222,20 @@ mod tests {
             trees: vec![("table warehouse".into(), WAITS), ("table orders".into(), APPENDS)],
         };
         let kinds = [(APPENDS.root, kind), (WAITS.root, TreeKind::IntegerKey)].into();
-        let mut settings = DatabaseSettings::default();
-        (settings.ids, settings.validation) = (ids, validation);
-        Advisor { activity, validation: &ValidationReport::default(), settings, kinds }.advise(&asked)
+        Advisor { activity, validation: &ValidationReport::default(), validation_setting, ids, kinds }
+            .advise(&asked)
+    }
+
+    #[test]
+    fn under_loose_ids_a_queue_for_exact_ones_is_blamed_on_the_list() {
+        let advice = |ids, asked| advice_under(TreeKind::IntegerKey, ids, Validation::Rows, asked);
+        let listed: IdChoice = "loose --exact invoices,Orders".parse().unwrap();
+        assert!(advice(listed.clone(), APPENDS).ends_with("`pagefold set shop ids loose --exact invoices`."));
+        assert!(advice(listed, WAITS).contains("see to table orders first"));
+        let mut unlisted: IdChoice = "loose --exact invoices".parse().unwrap();
+        assert!(!advice(unlisted.clone(), APPENDS).contains("pagefold set"));
+        unlisted.exact.missing.push("invoices".into());
+        assert!(advice(unlisted, APPENDS).contains("what has become of invoices"));
     }
 
     #[test]

@@ -94,12 +94,13 @@ pub struct Trees<'a>(Advisor<'a>);
 
 impl<'a> Trees<'a> {
     pub fn of(admin: &Admin, name: &Name, validation: &'a ValidationReport) -> anyhow::Result<Self> {
-        let (activity, settings) = (admin.activity(name.as_str())?, admin.settings(name.as_str())?);
+        let (activity, ids) = (admin.activity(name.as_str())?, admin.ids(name.as_str())?);
+        let validation_setting = admin.settings(name.as_str())?.validation;
         let roots: Vec<_> = activity.trees.iter().map(|(_, report)| report.root).collect();
         // The counts are worth having even if the schema can't be read, as when the database is encrypted.
         let kinds =
             admin.inspect(name.as_str()).ok().and_then(|inspector| tree_kinds(inspector, &roots).ok());
-        Ok(Self(Advisor { activity, validation, settings, kinds: kinds.unwrap_or_default() }))
+        Ok(Self(Advisor { activity, validation, validation_setting, ids, kinds: kinds.unwrap_or_default() }))
     }
 
     pub fn with_advice(&self) -> Vec<Value> {
