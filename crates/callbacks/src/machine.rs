@@ -970,8 +970,8 @@ impl<H: HostView> Machine<H> {
     }
 
     /// The driver may hide that from the application. After a busy error the transaction stays open, and tells of it.
-    pub fn note_hidden_commit(&mut self, host: &H, failure: &Failure) {
-        if host.is_committing() && failure.code != codes::BUSY {
+    pub fn note_hidden_commit(&mut self, failure: &Failure) {
+        if failure.code != codes::BUSY {
             let message = format!("the last transaction's COMMIT failed: {}", failure.message);
             self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
         }

@@ -2,7 +2,8 @@
 """Without our package, no later call tells a Knex program that its `COMMIT` has failed with an error that rolls back.
 
 Cause: Knex fulfils `trx.commit()` all the same, and only a busy error left anything for the next statement to find. Here the
-transaction writes two databases, which is refused. An outcome that an outage has hidden takes the same path.
+transaction writes two databases, which is refused. An outcome that an outage has hidden takes the same path. For a program that
+exits instead, standard error has a line.
 """
 
 from rig.applications import serve
@@ -24,6 +25,7 @@ PROGRAM = """
 serve()
 for name in "shop", "stock":
     connect(name).execute("CREATE TABLE t AS SELECT 1 AS n")
-told = must(with_node_package(PROGRAM, PAGEFOLD_FILES="shop=shop,stock=stock"))
+done = with_node_package(PROGRAM, PAGEFOLD_FILES="shop=shop,stock=stock")
+told, warnings = must(done), done.stderr.count("a COMMIT has failed")
 need(connect("shop").execute("SELECT n FROM t").fetchall() == [(1,)], "the commit did not fail")
-verdict(told != "rejected fulfilled", f"the next two queries were {told}")
+verdict((told, warnings) != ("rejected fulfilled", 1), f"the next two queries were {told}, after {warnings} warnings")
