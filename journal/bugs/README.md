@@ -219,6 +219,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A job outside `run` wrote a local file in the place of one that was named in full](job-writes-named-file-locally.md)
 - [The link that bars a new file failed `chmod *`](journal-link-breaks-chores.md)
 - [With `journal_mode=OFF`, half of a failed statement was committed](journal-off-commits-half-a-statement.md)
+- [After a jump out of a busy handler, the thread's other connections saved transactions in part](jump-spoils-threads-other-connections.md)
 - [A holder lost its lock when the key of its former token was removed](key-rotation-costs-renewed-lock.md)
 - [Keys in a bucket's URL turned its encryption off](keys-in-url-drop-encryption.md)
 - [A forced promotion lost a database whose copy was being replaced](killed-follow-loses-database-at-promotion.md)

@@ -5,6 +5,7 @@ import os
 import sqlite3
 
 from .connections import failed, in_new_process, load_extension
+from .processes import sh
 from .script import TMP, need, run_again
 
 load_extension()
@@ -39,6 +40,25 @@ def local(name, wal=True, **options):
     if wal:
         db.execute("PRAGMA journal_mode=WAL").fetchall()
     return db
+
+
+_JUMP = """
+#include <setjmp.h>
+int sqlite3_busy_handler(), sqlite3_exec();
+static int leave(void *place, int calls) { longjmp(*(jmp_buf *) place, 1); }
+int jump(void *db, const char *sql) {
+    jmp_buf place;
+    if (setjmp(place)) return sqlite3_busy_handler(db, 0L, 0L), 1;
+    sqlite3_busy_handler(db, leave, &place);
+    return sqlite3_exec(db, sql, 0L, 0L, 0L), 0;
+}
+"""
+
+
+def jump_out_of_wait(db: "Db", sql: str) -> None:
+    """Runs a statement that has to wait, and leaves its busy handler by `longjmp`, as Ruby's `Timeout` does."""
+    sh(f"cc -std=gnu17 -shared -fPIC -o {TMP}/jump.so -x c - -l:libsqlite3.so.0", input=_JUMP)
+    need(C.CDLL(f"{TMP}/jump.so").jump(db.p, sql.encode()), "the busy handler was not called")
 
 
 class Db:

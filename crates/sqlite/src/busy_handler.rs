@@ -44,6 +44,11 @@ pub fn skip_sleep(length: Duration) -> bool {
     SKIPPED.get().map(|so_far| SKIPPED.set(Some(so_far + length))).is_some()
 }
 
+/// This thread is using a file, so any handler that it has called is not SQLite's own. That may have been left by a jump.
+pub fn stop_skipping() {
+    SKIPPED.set(None);
+}
+
 #[derive(Default)]
 pub struct Waiter {
     pub handler: Handler,
@@ -101,9 +106,10 @@ impl Waiter {
     }
 
     fn ask(&mut self) -> Option<Duration> {
-        let (called, outer) = (Instant::now(), SKIPPED.replace(Some(Duration::ZERO)));
+        let called = Instant::now();
+        SKIPPED.set(Some(Duration::ZERO));
         let go_on = self.handler.call();
-        let skipped = SKIPPED.replace(outer).unwrap_or_default();
+        let skipped = SKIPPED.take().unwrap_or_default();
         self.has_handler |= go_on;
         if go_on {
             let pause = called.elapsed().min(self.own_pause.unwrap_or(Duration::MAX));

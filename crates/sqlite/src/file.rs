@@ -14,7 +14,7 @@ use crate::host::{Host, Schema, Statement};
 use crate::journal::Journal;
 use crate::running::LastStarted;
 use crate::tracker::IdleFile;
-use crate::{attached, ffi, internals, leftover, pragma, super_journal, wal};
+use crate::{attached, busy_handler, ffi, internals, leftover, pragma, super_journal, wal};
 
 /// What a database and a journal have in common.
 pub trait Contents {
@@ -106,7 +106,7 @@ pub unsafe fn last_started<'a>(file: *mut ffi::File) -> Option<&'a LastStarted> 
 }
 
 thread_local! {
-    /// How many of SQLite's calls to us this thread is inside.
+    /// How many of SQLite's calls to us this thread is inside. A busy handler is outside them all.
     static DEPTH: Cell<u32> = const { Cell::new(0) };
     /// A pager's way into its busy handler, and what that was before [`Handler::decline_once`].
     static DECLINED: Cell<Handler> = const { Cell::new(Handler(None)) };
@@ -114,9 +114,9 @@ thread_local! {
 
 /// Runs `call`, and answers `on_panic` rather than unwind into C.
 pub fn guard(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
-    DEPTH.set(DEPTH.get() + 1);
+    let outer = DEPTH.replace(DEPTH.get() + 1);
     let code = catch_unwind(AssertUnwindSafe(|| pagefold_client::on_enough_stack(call))).unwrap_or(on_panic);
-    DEPTH.set(DEPTH.get() - 1);
+    DEPTH.set(outer);
     code
 }
 
@@ -142,6 +142,7 @@ unsafe fn enter<T: Contents>(
         open.give_up();
         return on_panic;
     }
+    busy_handler::stop_skipping();
     let mut has_returned = false;
     let code = guard(on_panic, || {
         let code = open.answer(call);
@@ -616,8 +617,12 @@ pub struct Handler(Option<(*mut ffi::BusyHandler, ffi::BusyHandler)>);
 impl Handler {
     /// Whether the application wants to go on waiting. One without a handler does not.
     pub fn call(&self) -> bool {
+        // It may use other connections, switch to another fiber, or leave by a jump and never return.
+        let depth = DEPTH.take();
         // SAFETY: SQLite lets a file call this from its methods for as long as it is open.
-        self.0.is_some_and(|(_, handler)| unsafe { (handler.call)(handler.argument) != 0 })
+        let go_on = self.0.is_some_and(|(_, handler)| unsafe { (handler.call)(handler.argument) != 0 });
+        DEPTH.set(depth);
+        go_on
     }
 
     /// Has SQLite pass on the busy error that `xLock(EXCLUSIVE)` is about to give, and not ask for that lock again and
