@@ -234,6 +234,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Simulating the servers](simulation.md)
 - [The fault check: what it is built on, and what it found](fault-check.md)
 - [Checking the promises](promise-check.md)
+- [The last checks of the promises](last-checks.md)
 - [Running the tests side by side](test-suite.md)
 - [What independent checks found](audit.md)
 - [Checking the new features under faults](checking-features.md)

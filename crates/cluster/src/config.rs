@@ -29,7 +29,7 @@ struct Config {
     name: String,
     // Gains authentication among etcd, Ceph and the supervisors. Neither gain nor cost was measured. There is
     // none by default, since the operator must give every machine the same one. Set it unless you trust the
-    // whole network. No journal entry discusses it; see docs/deploy.md.
+    // whole network. See journal/last-checks.md.
     secret: Option<PathBuf>,
     #[serde(default = "default_port")]
     port: u16,

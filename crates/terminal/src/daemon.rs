@@ -14,7 +14,7 @@ use crate::log_queue;
 use crate::output::harmless;
 
 // Gains that a killed benchmark leaves no servers behind, which was not measured. Off because a real server
-// should outlive whoever started it. Set it only for a throwaway cluster. No journal entry discusses it.
+// should outlive whoever started it. Set it only for a throwaway cluster. See journal/last-checks.md.
 /// Holds the id of a parent that its daemon must not outlive, even if that parent is killed.
 pub const STOP_WITH_PARENT: &str = "PAGEFOLD_STOP_WITH_PARENT";
 

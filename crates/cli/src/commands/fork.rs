@@ -28,6 +28,8 @@ pub struct Args {
     new: Name,
     #[command(flatten)]
     when: When,
+    // Gains a fork that takes the same time for any size. Off because its readers could then find rows that its parent had
+    // deleted. Turn it on if both have the same readers. See journal/bugs/fork-gives-tenant-deleted-rows.md.
     /// Whoever can read the fork may see what was deleted before it, so read and clear nothing
     #[arg(long)]
     same_tenant: bool,

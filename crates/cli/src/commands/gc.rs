@@ -25,6 +25,9 @@ pub struct Args {
     /// Remove from packs and disk caches every byte that no kept version has, whatever that costs
     #[arg(long)]
     purge: bool,
+    // These three let a purge succeed that can't show all to be erased. They are off because success must mean that. Turn
+    // one on only if what it says is true. See journal/bugs/purge-forgets-stopped-caches.md,
+    // journal/bugs/purge-misses-follower.md and journal/purges-that-know.md.
     /// The servers that have been stopped, or stay silent for 10 s, will not return, and their disks are wiped. No purge asks them again
     #[arg(long, requires = "purge")]
     forget_stopped_servers: bool,

@@ -22,6 +22,8 @@ pub struct Args {
     /// running `pagefold follow` must attest that it has stopped
     #[arg(long)]
     source_is_down: bool,
+    // Gains a promotion when nothing can show that the source has stopped. Off because a source that runs would fork the
+    // history. Turn it on once you have stopped it yourself. See journal/two-histories.md.
     /// Go on without that. This is your word that the source takes no writes. If it does, both regions have commits that the
     /// other lacks
     #[arg(long, requires = "source_is_down")]

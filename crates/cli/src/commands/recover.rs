@@ -41,6 +41,8 @@ pub struct Args {
     /// Ask nothing at the terminal
     #[arg(long, short)]
     yes: bool,
+    // Gains a recovery when nothing can show that the old cluster has stopped. Off because one that runs would fork the
+    // history. Turn it on once you have stopped it yourself. See journal/two-histories.md.
     /// Take databases from a cluster on this pack store that may be running. Whatever that has committed since its last
     /// checkpoint, or commits while it is cut off, is then not in them
     #[arg(long)]

@@ -77,6 +77,9 @@ pub struct Args {
     /// The id from which to number this process's leases, so that the supervisor can revoke them once it has ended
     #[arg(long, env = "PAGEFOLD_FIRST_LEASE", hide = true, requires = "supervisor")]
     first_lease: Option<u64>,
+    // A number gains relays with no load to call for them, and 0 none at all. It is not the default because a relay's hop
+    // about doubles the time of a write. Set one for tests and benchmarks, or to rule relays out. See
+    // journal/placing-relays.md.
     /// Give each database that is in use this many relays, whatever its load; or with `auto`, as many as its load needs [default: auto]
     #[arg(long, value_name = "COUNT|auto", env = "PAGEFOLD_RELAYS", value_parser = relay_count)]
     relays: Option<RelayCount>,
@@ -100,8 +103,8 @@ pub struct Args {
     #[arg(long, hide = true)]
     schedule_at_random: bool,
     // Gains monitoring and health checks, which was not measured. Off because it needs a port, and shows
-    // databases' names to anyone who reaches that. Turn it on in production, on a private address. No journal
-    // entry discusses it, but journal/stalls.md tells of a clash of ports.
+    // databases' activity to anyone who reaches that. Turn it on in production, on a private address. See
+    // journal/bugs/metrics-show-names.md.
     /// Serve /metrics, /healthz and /readyz over HTTP here; +N means --listen's port plus N
     #[arg(long, env = "PAGEFOLD_METRICS", value_name = "ADDR|+N")]
     metrics: Option<String>,

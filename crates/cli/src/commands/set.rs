@@ -29,6 +29,9 @@ pub struct Args {
     setting: String,
     /// `columns`, `rows` or `pages` for validation, `exact`, `ordered`, `declared` or `loose` for ids, `on` or `off` for secure_delete, a time or `off` for idle-lock
     value: String,
+    // Gains loose ids for a database that needs a few tables numbered without gaps: a Django shop made 470 orders a second,
+    // against 55 to 65 with exact ids. Off because a poller of any other table can then miss rows. Turn it on where inserts
+    // queue, and list each table that is numbered for people or polled. See journal/ids-for-each-table.md.
     /// With `ids loose`: the tables that keep exact ids, such as those that are numbered for people
     #[arg(long, value_name = "TABLE,TABLE", value_delimiter = ',')]
     exact: Vec<String>,

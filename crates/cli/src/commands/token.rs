@@ -51,6 +51,8 @@ pub struct Args {
     /// How many databases may be in its scope [default: the server's]
     #[arg(long, value_name = "COUNT")]
     max_databases: Option<u64>,
+    // Gains an error for a mistyped name. Off because SQLite's programs expect an open to create. Turn it on where `pagefold
+    // create` makes the tenants. See journal/last-checks.md.
     /// It creates no database, so that a mistyped name is an error
     #[arg(long, conflicts_with = "max_databases")]
     no_create: bool,

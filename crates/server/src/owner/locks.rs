@@ -12,6 +12,9 @@ use super::serial::holders::{COUNT_BITS, Holds, MarkForEnding, NoteIdle};
 use super::turns::now;
 use crate::access::caller::Caller;
 
+// Gains that a forgotten transaction stops its database's writers only for so long. Off because a statement that only
+// computes looks idle, and would be ended too. Turn it on, longer than the longest statement, where programs may leave the
+// lock open. See journal/ending-a-hold.md.
 /// The setting's value is in milliseconds, or is no number if it is off.
 const IDLE_LOCK: &str = "idle_lock";
 /// A holder shows itself ten times a second, so a shorter limit would end some that are at work.

@@ -67,8 +67,7 @@ use crate::query::Scratch;
 
 // Setting it gains independence of SQLite's private layout, which was not measured. It is not the default
 // because transactions then go by pages and conflict more, and lone statements are not run again. Set it if
-// you distrust those reads on your build of SQLite. journal/obstacles.md only mentions it;
-// docs/compatibility.md has its effects.
+// you distrust those reads on your build of SQLite. See journal/two-modes.md.
 /// The environment variable that keeps a process out of SQLite's private memory. See [`Setting`].
 const SWITCH: &str = "PAGEFOLD_SQLITE_INTERNALS";
 

@@ -36,6 +36,8 @@ pub struct Args {
     /// One or more of the source's servers
     #[arg(long, value_name = "URL")]
     from: String,
+    // Gains a follower that catches up after its source has gone back. Off because the copy may have the only trace of those
+    // commits. Turn it on once you have exported them. See journal/bugs/follower-drops-what-source-lost.md.
     /// Drop a copy even if it has commits that the source has lost, and copy afresh what the source has of that database
     #[arg(long)]
     replace_diverged: bool,

@@ -48,6 +48,8 @@ struct Manner {
     /// Then copy the file to FILE.imported, and overwrite it with a note, so that no program can go on using it
     #[arg(long)]
     retire: bool,
+    // Lets a file in whose indexes only another SQLite computes alike. Off because a damaged index gives wrong answers. Turn
+    // it on once the application's SQLite has passed `integrity_check`. See journal/bugs/import-takes-damaged-index.md.
     /// Take a computed or full-text index that seems damaged, since the application's own SQLite finds it sound
     #[arg(long)]
     trust_indexes: bool,

@@ -42,8 +42,8 @@ pub struct Args {
     /// The SQL, or - for standard input
     file: PathBuf,
     // Allows statements that can't run in a transaction. It has no gain in speed that was measured. Off
-    // because a failure can leave the file half applied. Turn it on for `VACUUM` and the like. No journal
-    // entry discusses it.
+    // because a failure can leave the file half applied. Turn it on for `VACUUM` and the like. See
+    // journal/last-checks.md.
     /// Run the file as it is written, as VACUUM needs. Other writers may then come between its statements
     #[arg(long)]
     no_transaction: bool,
