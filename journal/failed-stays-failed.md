@@ -75,10 +75,10 @@ SQLite checks its copy of the schema before it gives that error, and keeps the e
 
 | option | what came of it |
 | --- | --- |
-| Answer with `SQLITE_IOERR_NOMEM`, the one code that gets through. | Not built. The program is told that memory has run out, and a backup's source makes the same calls. |
+| Answer with `SQLITE_IOERR_NOMEM`, the one code that gets through. | Chosen later, only where the last row can't be used. The program is told that memory has run out, and so is a backup, which makes the same calls. But a false error is better than a false answer. |
 | Fail the next statement. | Not built. The wrong answer has been given by then. |
 | Show a made-up page 1 with another cookie, so that SQLite loads the schema and fails there. | Not built. It needs no private memory, but a backup and the loading of the schema would be shown it too. |
-| **Replace the error in SQLite's `Parse`.** | Chosen (`internals/preparation.rs`). Its place is proved in a scratch connection, at the first need. With `never` the old answer stays. |
+| **Replace the error in SQLite's `Parse`.** | Chosen (`internals/preparation.rs`). Its place is proved in a scratch connection, at the first need. |
 
 ## Knex without our package: still open
 

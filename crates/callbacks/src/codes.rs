@@ -28,6 +28,7 @@ pub const IOERR_READ: c_int = IOERR | 1 << 8;
 pub const IOERR_SHORT_READ: c_int = IOERR | 2 << 8;
 pub const IOERR_WRITE: c_int = IOERR | 3 << 8;
 pub const IOERR_FSYNC: c_int = IOERR | 4 << 8;
+pub const IOERR_NOMEM: c_int = IOERR | 12 << 8;
 pub const IOERR_ACCESS: c_int = IOERR | 13 << 8;
 pub const IOERR_LOCK: c_int = IOERR | 15 << 8;
 pub const IOERR_DATA: c_int = IOERR | 32 << 8;

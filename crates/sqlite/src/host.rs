@@ -172,6 +172,11 @@ impl Host {
         unsafe { internals::replace_error(self.api, self.db(), code) }
     }
 
+    /// Whether SQLite may be making that check, and the statement could not be made to fail so.
+    pub fn may_keep_stale_error(&self) -> bool {
+        self.is_between_statements() && !Internals::of(self.api).can_replace_errors(self.api)
+    }
+
     /// Has a reset look too, for as long as a write that gives rows is open, other than one that is `ending`.
     pub fn watch_resets(&self, ending: Option<usize>) {
         let is_wanted = self.running().any(|it| it.writes() && it.returns_rows() && Some(it.id()) != ending);

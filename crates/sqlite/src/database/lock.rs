@@ -102,7 +102,14 @@ impl Database {
             // SQLite tries again while its busy handler says so, and that counts only the time it has slept.
             self.waiter.allows(asked.elapsed());
         }
-        begun.map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
+        begun.map_err(|error| {
+            let failure = self.machine.lock_failed(self.host.as_ref(), &error);
+            // With any other code SQLite would go on to say "no such table", by a schema that may be old.
+            match purpose == Purpose::Read && self.host.is_some_and(|host| host.may_keep_stale_error()) {
+                true => Failure { code: ffi::IOERR_NOMEM, ..failure },
+                false => failure,
+            }
+        })?;
         if self.connection.take_doubt() {
             self.machine.doubt_schema(self.host.as_ref());
         }

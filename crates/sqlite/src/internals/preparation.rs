@@ -76,6 +76,13 @@ unsafe extern "C" fn look(search: &Search, action: c_int, _: Text, _: Text, _: T
     if action == READ { DENY } else { ffi::OK }
 }
 
+impl Internals {
+    /// Whether [`replace_error`] works with this SQLite, in this process.
+    pub fn can_replace_errors(&self, api: Api) -> bool {
+        self.preparation(api).is_some()
+    }
+}
+
 /// Gives this failure to a statement that SQLite is about to refuse for its copy of the schema, if there is one and that can
 /// be done. The caller must hold the connection's mutex.
 pub unsafe fn replace_error(api: Api, db: *mut ffi::Db, code: c_int) {
