@@ -366,9 +366,9 @@ impl Abort {
 }
 
 /// Whether a driver that begins transactions by itself would never save the statement's work without a `COMMIT`.
-fn waits_for_commit<'a>(statement: impl StatementView<'a>, _: bool) -> bool {
+fn waits_for_commit<'a>(statement: impl StatementView<'a>, has_begun: bool) -> bool {
     statement.changes_rows()
-        || statement.has_verb(&["with", "create", "drop", "alter"])
+        || has_begun && statement.has_verb(&["with", "create", "drop", "alter"])
         || !statement.writes() && statement.has_verb(&["select", "with", "values", "pragma"])
 }
 

@@ -450,7 +450,7 @@ impl<H: HostView> Machine<H> {
         let has_refused = self.abort.has_refused();
         self.abort.note_reopened(self.is_locked());
         self.nesting.count_savepoints(None::<&H>);
-        if has_refused && self.nesting.goes_on() {
+        if has_refused && self.nesting.goes_on() && self.beginner.begins_before_changes() {
             self.abort.relent();
         }
         // Its `BEGIN` was not the application's.
