@@ -43,4 +43,5 @@ So stock SQLite has the same loss. But a local file has no cut, and keeps a froz
 | Fail the process as it exits. | Not built. The extension can't tell whether the program has heard, so one that is right would fail too. |
 | **Write a line to standard error.** | Done, for each such `COMMIT`. The loss now leaves a trace though the connection is never used again. The program is still told yes. |
 
-One cure is left: to refuse every write after Knex's `BEGIN;` until the program loads the package, or gives its word that it checks. That stops the programs that are right, and so was not built.
+One cure is left: to refuse every write after Knex's `BEGIN;` until the program loads the package, or gives its word that it checks. That stops the programs that are right.
+It also rests on a guess: a program with no Knex that calls `db.exec("BEGIN;")` was taken for it in one run, and got the new line, while one with `"BEGIN"` did not. So it was not built.
