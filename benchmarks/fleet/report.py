@@ -56,6 +56,7 @@ def show(folder: Path, pagefold: Path, listed: Path) -> bool:
             print(f"\n{name}: {len(records[name])} machines offered {run['offered']:.0f} a second for {run['seconds']:.0f} s")
             show_run(run, start, machines, verdicts)
             times = range(start, start + int(run["seconds"]) + 1)
+            show_bands(run)
             show_applications(pagefold, records[name], times, machines)
             spending.show_run(times, machines, storage)
             show_causes(run, start, machines, storage)
@@ -111,6 +112,18 @@ def show_run(run: Any, start: int, machines: list[pack.Machine], verdicts: Verdi
         run["past_reads"] > 0 and not run["past_failures"],
         f"{run['past_reads']} reads of the past were right, and {run['past_failures']} failed",
     )
+
+
+def show_bands(run: Any) -> None:
+    """The busiest databases apart from the others. The aims are for all together."""
+    for band in run["bands"]:
+        for kind in ("reads", "writes"):
+            it = band[kind]
+            print(
+                f"  databases {band['first']} to {band['last']}, {kind}: {it['commits'] / run['seconds']:.0f} a second,"
+                f" and {it['aborts'] / run['seconds']:.1f} busy errors;"
+                f" p50 {it['p50_ms']:.1f} ms, p99 {it['p99_ms']:.1f}, longest {it['max_ms']:.0f}"
+            )
 
 
 def show_applications(pagefold: Path, records: list[Path], times: range, machines: list[pack.Machine]) -> None:

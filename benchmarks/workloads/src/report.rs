@@ -6,7 +6,7 @@ use std::path::Path;
 use serde::Serialize;
 
 use crate::record::Run;
-use crate::tally::Counts;
+use crate::tally::{BANDS, Counts};
 use crate::timeline::{self, SecondReport};
 use crate::worker::Survey;
 use crate::{Engine, Ids, Incident, Isolation, Keys, cost};
@@ -44,6 +44,7 @@ pub struct Report {
     pub fewest_commits: u64,
     pub mean_commits: f64,
     pub kinds: BTreeMap<String, KindReport>,
+    pub bands: Vec<BandReport>,
 
     pub server_cpu_us: f64,
     pub client_cpu_us: f64,
@@ -83,6 +84,15 @@ pub struct KindReport {
     pub max_ms: f64,
 }
 
+/// The figures of the databases from the `first` busiest to the `last`, where the busiest is 0.
+#[derive(Serialize)]
+pub struct BandReport {
+    pub first: usize,
+    pub last: usize,
+    pub reads: KindReport,
+    pub writes: KindReport,
+}
+
 impl Report {
     /// Draws the run, second by second, as SVG.
     pub fn plot(&self, path: &Path) -> anyhow::Result<()> {
@@ -111,6 +121,14 @@ impl Report {
         let mb = |surveys: &[Survey], bytes: fn(&Survey) -> i64| {
             rounded(surveys.iter().map(bytes).sum::<i64>() as f64 / 1e6, 2)
         };
+        let ends = BANDS[1..].iter().chain([&usize::MAX]).map(|end| job.databases.min(*end));
+        let bands = (BANDS.into_iter().zip(ends).zip(&tally.bands))
+            .filter(|((first, end), _)| first < end)
+            .map(|((first, end), counts)| {
+                let [reads, writes] = counts.each_ref().map(KindReport::new);
+                BandReport { first, last: end - 1, reads, writes }
+            })
+            .collect();
         Ok(Self {
             keys: job.scenario()?.takes_keys().then_some(job.keys),
             scenario: job.scenario,
@@ -141,6 +159,7 @@ impl Report {
             fewest_commits: tally.commits_by_thread.iter().copied().min().unwrap_or(0),
             mean_commits: rounded(commits / tally.commits_by_thread.len().max(1) as f64, 1),
             kinds: tally.kinds.into_iter().map(|(name, counts)| (name, KindReport::new(&counts))).collect(),
+            bands,
 
             server_cpu_us: cpu_us(&|role| role != cost::CLIENT),
             client_cpu_us: cpu_us(&|role| role == cost::CLIENT),

@@ -12,11 +12,15 @@ use crate::timeline::Timeline;
 
 /// The first few complaints say what is wrong; the rest are only counted.
 const COMPLAINTS_KEPT: usize = 20;
+/// Databases are numbered from the busiest. A band of them begins at each of these.
+pub(crate) const BANDS: [usize; 3] = [0, 1, 10];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Tally {
     pub kinds: BTreeMap<String, Counts>,
+    /// The same requests, as reads and writes of each band of [`BANDS`].
+    pub bands: [[Counts; 2]; BANDS.len()],
     pub ledgers: BTreeMap<usize, Ledger>,
     pub ids: IdLog,
     /// How many transactions each ordinary thread committed.
@@ -55,6 +59,9 @@ impl Tally {
     pub fn add(&mut self, other: Self) {
         for (name, counts) in other.kinds {
             self.kinds.entry(name).or_default().add(&counts);
+        }
+        for (ours, theirs) in self.bands.as_flattened_mut().iter_mut().zip(other.bands.as_flattened()) {
+            ours.add(theirs);
         }
         for (number, ledger) in other.ledgers {
             self.ledgers.entry(number).or_default().add(ledger);

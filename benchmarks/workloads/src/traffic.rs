@@ -19,7 +19,7 @@ use crate::ids::Moment;
 use crate::incidents::{Incident, SLOW};
 use crate::pool::{Pool, Pooled};
 use crate::scenario::{Begin, Companion, Kind, Step, Stop};
-use crate::tally::Tally;
+use crate::tally::{BANDS, Counts, Tally};
 use crate::timeline::Timeline;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(1);
@@ -205,7 +205,12 @@ impl<'a> Traffic<'a> {
         let kind = named.copied().unwrap_or_else(|| self.draw_kind());
         let arguments = Draw::new(fastrand::u64(..), self.sizes[number], *writer);
         let app_time = self.job.app_time.mul_f64(log_normal(&mut fastrand::Rng::new(), self.job.app_spread));
-        let counts = tally.kinds.entry(kind.name.into()).or_default();
+        let band = &mut tally.bands[BANDS.partition_point(|first| *first <= number) - 1];
+        let mut counts = [
+            Some(tally.kinds.entry(kind.name.into()).or_default()),
+            self.companion.is_none().then_some(&mut band[usize::from(kind.writes())]),
+        ];
+        let mut count = |note: &dyn Fn(&mut Counts)| counts.iter_mut().flatten().for_each(|it| note(it));
         let ledger = tally.ledgers.entry(number).or_default();
         let mut backoff = FIRST_BACKOFF;
         loop {
@@ -229,7 +234,7 @@ impl<'a> Traffic<'a> {
             let change = kind.change + draw.change;
             let measured = u64::from((start..end).contains(&Instant::now()));
             if !matches!(ending, Ending::NothingToDo) {
-                counts.attempts += measured;
+                count(&|it| it.attempts += measured);
             }
             match ending {
                 Ending::NothingToDo => {
@@ -245,7 +250,7 @@ impl<'a> Traffic<'a> {
                         writer.last_id = Some(new.id);
                     }
                     ledger.acknowledged += change;
-                    counts.commits += measured;
+                    count(&|it| it.commits += measured);
                     break;
                 }
                 Ending::Unknown => {
@@ -255,7 +260,7 @@ impl<'a> Traffic<'a> {
                     break;
                 }
                 Ending::Busy => {
-                    counts.aborts += measured;
+                    count(&|it| it.aborts += measured);
                     if measured > 0 {
                         tally.until_busy.record(began.elapsed());
                     }
@@ -276,7 +281,7 @@ impl<'a> Traffic<'a> {
         // A request that outlasts the run still shows in the latency, or starvation would look good.
         if let Some(since_start) = Instant::now().checked_duration_since(start) {
             let (latency, apart) = (due.elapsed(), usize::from(self.job.apart.contains(&number)));
-            counts.latency.record(latency);
+            count(&|it| it.latency.record(latency));
             self.timelines.lock().expect("no holder panics")[apart].record(
                 since_start,
                 kind.writes(),
