@@ -18,7 +18,7 @@ use crate::busy::{BusyHandler, BusyWait, GRACE, WaitForRoom, WatchedHandler};
 use crate::cache::{Head, Moment};
 use crate::client::Process;
 use crate::fallbacks::Fallbacks;
-use crate::net::{Call, Deadline, Hindrance, Outcome, Remote, Retry};
+use crate::net::{Call, Deadline, Hindrance, Outcome, Remote, Retry, is_for_reader};
 use crate::prefetch::Predictor;
 use crate::statement_prefetch::{Occasion, StatementPrefetcher};
 use crate::statement_stats::Prediction;
@@ -514,8 +514,4 @@ fn waits_for_lock(request: &Request) -> bool {
         | Request::BeginWriting { writer_hints: hints, .. } => !hints.tentative,
         _ => !is_for_reader(request),
     }
-}
-
-fn is_for_reader(request: &Request) -> bool {
-    matches!(request, Request::Begin { writer_hints: None, .. } | Request::Resolve { .. })
 }

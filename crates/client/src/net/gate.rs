@@ -32,6 +32,13 @@ const LASTING: Duration = Duration::from_secs(1);
 /// An overload is taken to go on for this long after a refusal, since the owner need not repeat itself sooner.
 const REMEMBERED: Duration = OVERLOAD_IS_REPEATED.saturating_add(OVERLOAD_IS_TOLD_AFTER);
 
+/// Writers may be held back for a slow log or for each other, while a relay or the owner has time for any number of readers.
+#[derive(Default)]
+pub struct Gates {
+    pub readers: Arc<Gate>,
+    pub writers: Arc<Gate>,
+}
+
 #[derive(Default)]
 pub struct Gate {
     is_narrow: AtomicBool,
@@ -70,26 +77,35 @@ pub struct Place {
     number: u64,
 }
 
+impl Gates {
+    pub fn is_any_narrow(&self) -> bool {
+        self.readers.is_narrow() || self.writers.is_narrow()
+    }
+
+    /// A new owner has cold caches, and all of the database's clients come at once.
+    pub fn note_new_owner(&self) {
+        for gate in [&self.readers, &self.writers] {
+            let mut state = lock(&gate.state);
+            state.narrow(FOR_A_NEW_OWNER, Instant::now());
+            gate.is_narrow.store(true, Relaxed);
+        }
+    }
+}
+
 impl Gate {
-    pub fn is_narrow(&self) -> bool {
-        self.is_narrow.load(Relaxed)
+    /// One that nobody has come to since it was needed is open too.
+    fn is_narrow(&self) -> bool {
+        self.is_narrow.load(Relaxed) && lock(&self.state).is_needed(Instant::now())
     }
 
     /// `None` if the gate is open.
     pub fn join(self: &Arc<Self>) -> Option<Place> {
-        let (mut state, now) = self.is_narrow().then(|| (lock(&self.state), Instant::now()))?;
+        let (mut state, now) = self.is_narrow.load(Relaxed).then(|| (lock(&self.state), Instant::now()))?;
         if !state.is_needed(now) {
             self.is_narrow.store(false, Relaxed);
             return None;
         }
         Some(Place { gate: self.clone(), number: state.join(now) })
-    }
-
-    /// A new owner has cold caches, and all of the database's clients come at once.
-    pub fn note_new_owner(&self) {
-        let mut state = lock(&self.state);
-        state.narrow(FOR_A_NEW_OWNER, Instant::now());
-        self.is_narrow.store(true, Relaxed);
     }
 
     /// The owner is overloaded, and would not have a process come back sooner than `after`.

@@ -60,7 +60,7 @@ pub use hold::Hold;
 pub use lineage::{Lineage, LineageId};
 pub use network::Network;
 pub use offer::work_for;
-pub use remote::{Hindrance, Outcome, Remote, Retry};
+pub use remote::{Hindrance, Outcome, Remote, Retry, is_for_reader};
 pub use socket::take_inherited_sockets;
 pub use stack::on_enough_stack;
 pub use touch::Touch;

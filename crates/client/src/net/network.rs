@@ -192,7 +192,7 @@ impl Network {
                 && other.idle_since().is_none_or(|since| since.elapsed() < IN_USE_FOR)
         };
         let routes = self.names.routes(ROUTES_LOOKED_AT);
-        let mut well = routes.iter().filter(|it| !it.gate.is_narrow() && !it.outages[0].is_on());
+        let mut well = routes.iter().filter(|it| !it.gates.is_any_narrow() && !it.outages[0].is_on());
         well.any(|route| route.stuck().is_none() && route.any_link().is_some_and(is_in_use))
     }
 

@@ -14,7 +14,7 @@ use pagefold_protocol::{Answer, Name, Request};
 use super::baton::Baton;
 use super::call::Call;
 use super::failure::Fault;
-use super::gate::Gate;
+use super::gate::Gates;
 use super::link::Link;
 use super::outage::{Outage, Try};
 use super::question::Question;
@@ -38,7 +38,7 @@ pub struct Route {
     pub outages: [Arc<Outage>; 2],
     /// That of the store from which the owner reads the pages that it lacks.
     pub read_outage: Arc<PartialOutage>,
-    pub gate: Arc<Gate>,
+    pub gates: Gates,
     pub relays: Arc<Relays>,
     /// The request that shows a new owner what the process has seen.
     pub comparison: Baton<Option<(Call, Vec<Snapshot>)>>,
@@ -110,7 +110,7 @@ impl Route {
     }
 
     fn at(network: &Network, name: Name, lineage: Arc<Lineage>, writable: bool, step: Step) -> Self {
-        let (id, (read_outage, gate, comparison, search)) = (lineage.database, Default::default());
+        let (id, (read_outage, gates, comparison, search)) = (lineage.database, Default::default());
         let outages = [Arc::default(), network.outage_of(Locator::default().group_of(id))];
         Self {
             name,
@@ -120,7 +120,7 @@ impl Route {
             writable,
             outages,
             read_outage,
-            gate,
+            gates,
             comparison,
             step: step.into(),
             search,
@@ -269,7 +269,7 @@ impl Route {
                         .replace(link.address.clone())
                         .is_some_and(|last| last != link.address)
                     {
-                        self.gate.note_new_owner();
+                        self.gates.note_new_owner();
                     }
                     network.neighbours.add(self.group(), &link);
                     Step::Use(Arc::downgrade(&link), link.address.clone())

@@ -17,6 +17,7 @@ use pagefold_protocol::{Answer, Change, Handle, Name, ProtocolVersion, Request, 
 
 pub use self::outcome::{Outcome, Retry};
 use self::reservation::Reservation;
+pub use self::sending::is_for_reader;
 use super::call::Call;
 use super::course::Course;
 use super::gate::{Cause, Place};
@@ -71,6 +72,8 @@ pub struct Remote {
     has_met_outage: bool,
     /// The place at the gate of a transaction that is beginning, and why it still waits there.
     place: Option<(Place, Option<Cause>)>,
+    /// Whether the request in hand goes by the readers' gate.
+    is_for_reader: bool,
     slow_read: Option<SlowRequest>,
     /// Whether reads of pages were known to be stuck when the transaction began, and whether its own request is too.
     began_amid_stuck_reads: bool,
@@ -103,6 +106,7 @@ impl Remote {
             hold: None,
             has_met_outage: false,
             place: None,
+            is_for_reader: false,
             slow_read: None,
             began_amid_stuck_reads: false,
             is_read_stuck: false,
@@ -448,7 +452,7 @@ mod tests {
     use std::thread;
 
     use pagefold_protocol::admin::{self, Destination, Directions};
-    use pagefold_protocol::{Refusal, Response};
+    use pagefold_protocol::{Crowding, Refusal, Response};
 
     use pagefold_protocol::frame;
 
@@ -603,6 +607,23 @@ mod tests {
         assert!(sends(&mut remote, transaction::Request::Renew));
         doubt(&remote);
         assert!(!sends(&mut remote, transaction::Request::Renew), "it was open before that");
+    }
+
+    #[test]
+    fn readers_do_not_wait_at_the_gate_of_writers_that_are_refused() {
+        let refusal = Refusal::Crowded(Crowding::Requests, Duration::from_secs(2));
+        let mut remote = line_among(vec![serve(welcome(), Some(Err(refusal)))]);
+        let begin = |writer_hints| {
+            let at = pagefold_protocol::At::Latest;
+            transaction::Request::Begin { at, seen: None, writer_hints, lookups: Vec::new() }
+        };
+        let hints = transaction::WriterHints { losses: 0, alone: false, tentative: false };
+        let mut deadline = remote.network.deadline();
+        let outcome = remote.ask_once(&begin(Some(hints)), &mut deadline);
+        assert!(matches!(outcome, Outcome::Again(Retry::Crowded(..))));
+        assert!(remote.poll_send(&begin(None), true, &mut deadline).is_ready());
+        assert!(remote.overload().is_none());
+        assert!(remote.poll_send(&begin(Some(hints)), true, &mut deadline).is_pending());
     }
 
     #[test]

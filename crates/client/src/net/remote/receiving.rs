@@ -91,7 +91,7 @@ impl Remote {
                 let after = after.min(LONGEST_ABSENCE);
                 self.note_service(link);
                 if why == Crowding::Requests {
-                    self.route.gate.note_refusal(after);
+                    self.gate().note_refusal(after);
                     link.note_overload(after);
                 }
                 Outcome::Again(Retry::Crowded(why, after))

@@ -14,13 +14,21 @@ use super::relayed::is_read;
 use super::{Hindrance, Outcome, Remote};
 use crate::Error;
 use crate::net::call::Call;
-use crate::net::gate::Cause;
+use crate::net::gate::{Cause, Gate};
 use crate::net::link::Link;
 use crate::net::outage::Try;
 use crate::net::relay::Condition;
 use crate::net::relays::Way;
 use crate::net::route::Inquiry;
 use crate::net::{Deadline, Departure, SLICE, background};
+
+/// Whether a request that begins a transaction wants no turn.
+pub fn is_for_reader(request: &transaction::Request) -> bool {
+    matches!(
+        request,
+        transaction::Request::Begin { writer_hints: None, .. } | transaction::Request::Resolve { .. }
+    )
+}
 
 impl Remote {
     pub(super) fn send_any(
@@ -45,6 +53,7 @@ impl Remote {
         if begins || matches!(request, Request::Manage(..) | Request::Counted(..)) {
             self.network.follow_token_file();
         }
+        self.is_for_reader = matches!(request, Request::Transaction(.., step) if is_for_reader(step));
         let read = match request {
             Request::Transaction(.., step) if is_read(step) && self.claim.is_none() => Some(*step),
             _ => None,
@@ -115,20 +124,25 @@ impl Remote {
 
     /// Whether the process's new transactions have to wait for their turn to ask.
     pub fn is_gate_narrow(&self) -> bool {
-        self.route.gate.is_narrow()
+        self.route.gates.is_any_narrow()
     }
 
     /// What may be keeping a request to begin that has been sent. It leaves the owner's admission queue with `GiveUp`.
     pub fn overload(&self) -> Option<Hindrance> {
-        let cause = self.route.gate.overload().filter(|_| self.version() >= ProtocolVersion::V7)?;
+        let cause = self.gate().overload().filter(|_| self.version() >= ProtocolVersion::V7)?;
         Some(Hindrance::Overload { is_lasting: cause == Cause::LastingOverload })
+    }
+
+    /// That of the request in hand.
+    pub(super) fn gate(&self) -> &Arc<Gate> {
+        if self.is_for_reader { &self.route.gates.readers } else { &self.route.gates.writers }
     }
 
     fn pass_gate(&mut self, deadline: &mut Deadline) -> Poll<()> {
         if self.has_passed_gate() {
             return Poll::Ready(());
         }
-        let Some(place) = self.place.take().map(|(place, _)| place).or_else(|| self.route.gate.join()) else {
+        let Some(place) = self.place.take().map(|(place, _)| place).or_else(|| self.gate().join()) else {
             return Poll::Ready(());
         };
         // A thread is woken as its turn comes, so it looks up only for the sake of its busy timeout.

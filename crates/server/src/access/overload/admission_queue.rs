@@ -37,17 +37,21 @@ pub struct AdmissionQueue {
 impl AdmissionQueue {
     /// Begins a transaction now, or has it wait.
     pub fn enter(&self, arrival: Arrival) {
-        let (mut lines, database) = (self.lines.lock(), arrival.handler.served().listing.id);
-        if !lines.has(database)
+        let applicant = Applicant {
+            database: arrival.handler.served().listing.id,
+            caller: arrival.caller,
+            writes: matches!(arrival.step, Step::Turn(_)),
+            withdraws: arrival.reply.version >= ProtocolVersion::V7,
+            is_new: is_first(&arrival.step),
+        };
+        let mut lines = self.lines.lock();
+        if !lines.has_like(&applicant)
             && arrival.has_room()
             && self.begun_this_round.fetch_add(1, Relaxed) < BEGINS_IN_A_ROUND
         {
             drop(lines);
             return arrival.proceed();
         }
-        let withdraws = arrival.reply.version >= ProtocolVersion::V7;
-        let applicant =
-            Applicant { database, caller: arrival.caller, withdraws, is_new: is_first(&arrival.step) };
         lines.push(applicant, Instant::now(), arrival);
         HELD_IN_QUEUE.inc();
         self.knock.notify_one();

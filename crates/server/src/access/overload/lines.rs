@@ -28,20 +28,31 @@ const NEWCOMERS_SHARE: usize = 8;
 pub struct Applicant {
     pub database: DatabaseId,
     pub caller: Caller,
+    /// Writers may be held back while readers are not, so each kind is counted and told by itself.
+    pub writes: bool,
     /// Whether its process, once it knows of an overload, withdraws a reader that has run out of time.
     pub withdraws: bool,
     /// Whether this is its process's first transaction.
     pub is_new: bool,
 }
 
-/// Four lines that take turns. Which one an arrival joins depends on whether its database dominates the queue,
+/// A database's writers, or its readers.
+type Party = (DatabaseId, bool);
+
+impl Applicant {
+    fn party(&self) -> Party {
+        (self.database, self.writes)
+    }
+}
+
+/// Four lines that take turns. Which one an arrival joins depends on whether its party dominates the queue,
 /// and on whether its process does. A fifth is for a crowd of new processes.
 pub struct Lines<T> {
     lines: [VecDeque<Waiting<T>>; 5],
-    databases: HashMap<DatabaseId, usize>,
+    parties: HashMap<Party, usize>,
     processes: HashMap<PeerId, usize>,
-    /// When each process was last refused for a database.
-    told: HashMap<(PeerId, DatabaseId), Instant>,
+    /// When each process was last refused for a party.
+    told: HashMap<(PeerId, Party), Instant>,
     /// The places of those who were refused, and when that was.
     kept: HashMap<Caller, (Instant, Instant)>,
     last_look: Option<Instant>,
@@ -58,33 +69,33 @@ struct Waiting<T> {
 
 impl<T> Default for Lines<T> {
     fn default() -> Self {
-        let (lines, databases, processes, told, kept, last_look) = Default::default();
-        Self { lines, databases, processes, told, kept, last_look }
+        let (lines, parties, processes, told, kept, last_look) = Default::default();
+        Self { lines, parties, processes, told, kept, last_look }
     }
 }
 
 impl<T> Lines<T> {
     pub fn is_empty(&self) -> bool {
-        self.databases.is_empty()
+        self.parties.is_empty()
     }
 
-    pub fn has(&self, database: DatabaseId) -> bool {
-        self.databases.contains_key(&database)
+    pub fn has_like(&self, applicant: &Applicant) -> bool {
+        self.parties.contains_key(&applicant.party())
     }
 
     pub fn push(&mut self, applicant: Applicant, now: Instant, arrival: T) {
         let waiting: usize = self.lines.iter().map(VecDeque::len).sum();
         let counts = [
-            self.databases.entry(applicant.database).or_default(),
+            self.parties.entry(applicant.party()).or_default(),
             self.processes.entry(applicant.caller.peer).or_default(),
         ];
-        let [by_database, by_process] = counts.map(|count| {
+        let [by_party, by_process] = counts.map(|count| {
             *count += 1;
             usize::from((*count - 1) * DOMINANT > waiting)
         });
         let kept = self.kept.remove(&applicant.caller).filter(|(_, refused)| now < *refused + PLACE_IS_KEPT);
         let is_of_crowd = applicant.is_new && (waiting >= CROWD || !self.lines[NEWCOMERS].is_empty());
-        let line = &mut self.lines[if is_of_crowd { NEWCOMERS } else { 2 * by_database + by_process }];
+        let line = &mut self.lines[if is_of_crowd { NEWCOMERS } else { 2 * by_party + by_process }];
         let place = kept.map_or(now, |(place, _)| place);
         line.insert(
             line.partition_point(|other| other.place <= place),
@@ -131,12 +142,12 @@ impl<T> Lines<T> {
         self.kept.retain(|_, (_, refused)| now < *refused + PLACE_IS_KEPT);
         let (mut spared, told) = (HashSet::new(), &self.told);
         let expired = extract(&mut self.lines, |Waiting { applicant, entered, .. }| {
-            let key = (applicant.caller.peer, applicant.database);
+            let key = (applicant.caller.peer, applicant.party());
             now > *entered + OVERLOAD_IS_TOLD_AFTER
                 && !(applicant.withdraws && told.contains_key(&key) && spared.insert(key))
         });
         for Waiting { applicant, place, .. } in &expired {
-            self.told.insert((applicant.caller.peer, applicant.database), now);
+            self.told.insert((applicant.caller.peer, applicant.party()), now);
             self.kept.insert(applicant.caller, (*place, now));
         }
         expired.into_iter().map(|waiting| self.count_out(waiting)).collect()
@@ -148,7 +159,7 @@ impl<T> Lines<T> {
     }
 
     fn count_out(&mut self, Waiting { applicant, arrival, .. }: Waiting<T>) -> T {
-        count_down(&mut self.databases, applicant.database);
+        count_down(&mut self.parties, applicant.party());
         count_down(&mut self.processes, applicant.caller.peer);
         *arrival
     }
@@ -184,7 +195,13 @@ mod tests {
 
     fn applicant(database: u128, process: u64, handle: u32) -> Applicant {
         let caller = Caller { peer: PeerId(process), handle: Handle(handle as _) };
-        Applicant { database: DatabaseId(database as _), caller, withdraws: true, is_new: false }
+        Applicant {
+            database: DatabaseId(database as _),
+            caller,
+            writes: true,
+            withdraws: true,
+            is_new: false,
+        }
     }
 
     fn flooded(now: Instant) -> Lines<&'static str> {
@@ -201,6 +218,18 @@ mod tests {
         lines.push(applicant(1, 2, 0), now, "other process");
         let first = lines.take(4, |_| true);
         assert!(first.contains(&"other database") && first.contains(&"other process"), "{first:?}");
+    }
+
+    #[test]
+    fn a_reader_has_no_part_in_the_wait_of_its_databases_writers() {
+        let (now, reader) = (Instant::now(), Applicant { writes: false, ..applicant(1, 1, 1000) });
+        let mut lines = flooded(now);
+        assert!(!lines.has_like(&reader));
+        lines.push(reader, now, "reader");
+        assert!(lines.take(4, |_| true).contains(&"reader"));
+        lines.expire(now + LATE);
+        lines.push(reader, now + LATE, "reader");
+        assert_eq!(lines.expire(now + 2 * LATE), ["reader"], "only its writers had been told");
     }
 
     #[test]
