@@ -116,6 +116,7 @@ def show_run(run: Any, start: int, machines: list[pack.Machine], verdicts: Verdi
 
 def show_bands(run: Any) -> None:
     """The busiest databases apart from the others. The aims are for all together."""
+    print(f"  a process had {run['threads']} threads, and up to {run['threads_per_database']} for one database's writes")
     for band in run["bands"]:
         for kind in ("reads", "writes"):
             it = band[kind]

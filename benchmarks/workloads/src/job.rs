@@ -117,6 +117,8 @@ pub struct Job {
     pub processes: usize,
     /// How many threads in each. They share its arrivals and its connections.
     pub threads: usize,
+    /// The most of them that one database's writes may have at once, or its reads.
+    pub threads_per_database: Option<usize>,
     /// How many idle connections each process keeps open.
     pub connections: usize,
     /// How many statements each connection keeps prepared, and never runs.
@@ -167,6 +169,7 @@ impl Job {
             from: None,
             processes: scenario.processes,
             threads: 1,
+            threads_per_database: None,
             connections: 256,
             idle_statements: 0,
             rate: scenario.rate,

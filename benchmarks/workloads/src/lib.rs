@@ -14,6 +14,7 @@ pub mod generated;
 mod ids;
 mod incidents;
 mod job;
+mod lines;
 mod past;
 mod pool;
 mod postgres;

@@ -24,6 +24,7 @@ pub struct Report {
     pub databases: usize,
     pub processes: usize,
     pub threads: usize,
+    pub threads_per_database: usize,
     pub offered: Option<f64>,
     pub seconds: f64,
 
@@ -139,6 +140,7 @@ impl Report {
             databases: job.databases,
             processes: job.processes,
             threads: job.threads,
+            threads_per_database: job.threads_per_database.unwrap_or(job.threads),
             offered: job.rate,
             seconds,
 

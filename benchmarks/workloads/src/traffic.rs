@@ -17,6 +17,7 @@ use crate::db::Db;
 use crate::draw::{Draw, Sizes, Writer, log_normal};
 use crate::ids::Moment;
 use crate::incidents::{Incident, SLOW};
+use crate::lines::Lines;
 use crate::pool::{Pool, Pooled};
 use crate::scenario::{Begin, Companion, Kind, Step, Stop};
 use crate::tally::{BANDS, Counts, Tally};
@@ -50,9 +51,17 @@ pub(crate) struct Traffic<'a> {
     /// The numbers of its threads.
     writers: Range<usize>,
     pool: Pool,
+    lines: Lines<Request>,
     /// When the last request that a thread took was due.
     last_due: Mutex<Option<Instant>>,
     timelines: Mutex<[Timeline; 2]>,
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    database: usize,
+    kind: Kind,
+    due: Instant,
 }
 
 /// How one attempt ended.
@@ -91,7 +100,8 @@ impl<'a> Traffic<'a> {
         let pool = Pool::new(job.connections);
         pool.give_back(pool.take(job, 0, false)?, &mut Default::default());
         let (last_due, timelines) = Default::default();
-        Ok(Self { job, sizes, kinds, role, companion, writers, pool, last_due, timelines })
+        let lines = Lines::new(job.threads_per_database.unwrap_or(job.threads));
+        Ok(Self { job, sizes, kinds, role, companion, writers, pool, lines, last_due, timelines })
     }
 
     /// Runs from now until the job's duration after `start`, and counts what happens after `start`.
@@ -127,28 +137,39 @@ impl<'a> Traffic<'a> {
                 break;
             }
             sleep(due.saturating_duration_since(Instant::now()));
-            if self.is_late(due) {
-                tally.dropped += u64::from(due >= start);
-                continue;
-            }
-            let (number, mut connection, began) = (self.job.draw_database(), None, Instant::now());
+            let (database, kind) = (self.job.draw_database(), self.draw_kind());
+            let line = (database, kind.writes());
+            let Some(first) = self.lines.join(line, Request { database, kind, due }) else { continue };
             let writer =
-                by_database.entry(number).or_insert(Writer { number: writer as i64, ..Writer::default() });
-            self.serve(&mut connection, number, writer, due, start, &mut tally);
-            if began.elapsed() >= SLOW && self.companion.is_none() {
-                tally.incidents.note_slow(Incident::new(
-                    number,
-                    seconds_since(start),
-                    began.elapsed(),
-                    String::new(),
-                ));
+                by_database.entry(database).or_insert(Writer { number: writer as i64, ..Writer::default() });
+            self.take_up(first, writer, start, &mut tally);
+            while let Some(next) = self.lines.next(line) {
+                if Instant::now() < start + self.job.duration {
+                    self.take_up(next, writer, start, &mut tally);
+                } else {
+                    tally.unfinished += 1;
+                    self.record_latency(next, start, &mut tally);
+                }
             }
-            connection.into_iter().for_each(|it| self.pool.give_back(it, &mut tally.wire));
         }
         if self.companion.is_none() {
             tally.commits_by_thread.push(tally.kinds.values().map(|counts| counts.commits).sum());
         }
         Ok(tally)
+    }
+
+    fn take_up(&self, request: Request, writer: &mut Writer, start: Instant, tally: &mut Tally) {
+        if self.is_late(request.due) {
+            return tally.dropped += u64::from(request.due >= start);
+        }
+        let (mut connection, began) = (None, Instant::now());
+        self.serve(&mut connection, request, writer, start, tally);
+        if began.elapsed() >= SLOW && self.companion.is_none() {
+            let incident =
+                Incident::new(request.database, seconds_since(start), began.elapsed(), String::new());
+            tally.incidents.note_slow(incident);
+        }
+        connection.into_iter().for_each(|it| self.pool.give_back(it, &mut tally.wire));
     }
 
     /// With a fixed rate, arrivals are a Poisson process that does not wait for slow requests.
@@ -194,24 +215,17 @@ impl<'a> Traffic<'a> {
     fn serve(
         &self,
         connection: &mut Option<Pooled>,
-        number: usize,
+        Request { database: number, kind, due }: Request,
         writer: &mut Writer,
-        due: Instant,
         start: Instant,
         tally: &mut Tally,
     ) {
         let end = start + self.job.duration;
         let named = writer.next.take().and_then(|name| self.kinds.iter().find(|kind| kind.name == name));
-        let kind = named.copied().unwrap_or_else(|| self.draw_kind());
+        let kind = named.copied().unwrap_or(kind);
+        let request = Request { database: number, kind, due };
         let arguments = Draw::new(fastrand::u64(..), self.sizes[number], *writer);
         let app_time = self.job.app_time.mul_f64(log_normal(&mut fastrand::Rng::new(), self.job.app_spread));
-        let band = &mut tally.bands[BANDS.partition_point(|first| *first <= number) - 1];
-        let mut counts = [
-            Some(tally.kinds.entry(kind.name.into()).or_default()),
-            self.companion.is_none().then_some(&mut band[usize::from(kind.writes())]),
-        ];
-        let mut count = |note: &dyn Fn(&mut Counts)| counts.iter_mut().flatten().for_each(|it| note(it));
-        let ledger = tally.ledgers.entry(number).or_default();
         let mut backoff = FIRST_BACKOFF;
         loop {
             let began = Instant::now();
@@ -234,7 +248,7 @@ impl<'a> Traffic<'a> {
             let change = kind.change + draw.change;
             let measured = u64::from((start..end).contains(&Instant::now()));
             if !matches!(ending, Ending::NothingToDo) {
-                count(&|it| it.attempts += measured);
+                self.count(request, tally, |it| it.attempts += measured);
             }
             match ending {
                 Ending::NothingToDo => {
@@ -249,18 +263,19 @@ impl<'a> Traffic<'a> {
                         tally.ids.record(number, new, asked);
                         writer.last_id = Some(new.id);
                     }
-                    ledger.acknowledged += change;
-                    count(&|it| it.commits += measured);
+                    tally.ledgers.entry(number).or_default().acknowledged += change;
+                    self.count(request, tally, |it| it.commits += measured);
                     break;
                 }
                 Ending::Unknown => {
+                    let ledger = tally.ledgers.entry(number).or_default();
                     ledger.perhaps_up += change.max(0);
                     ledger.perhaps_down -= change.min(0);
                     tally.unknown += 1;
                     break;
                 }
                 Ending::Busy => {
-                    count(&|it| it.aborts += measured);
+                    self.count(request, tally, |it| it.aborts += measured);
                     if measured > 0 {
                         tally.until_busy.record(began.elapsed());
                     }
@@ -278,10 +293,24 @@ impl<'a> Traffic<'a> {
             sleep(backoff.mul_f64(fastrand::f64()));
             backoff = LAST_BACKOFF.min(2 * backoff);
         }
-        // A request that outlasts the run still shows in the latency, or starvation would look good.
+        self.record_latency(request, start, tally);
+    }
+
+    /// Notes something for a request's kind, and for its database's band.
+    fn count(&self, Request { database, kind, .. }: Request, tally: &mut Tally, note: impl Fn(&mut Counts)) {
+        note(tally.kinds.entry(kind.name.into()).or_default());
+        if self.companion.is_none() {
+            let band = BANDS.partition_point(|first| *first <= database) - 1;
+            note(&mut tally.bands[band][usize::from(kind.writes())]);
+        }
+    }
+
+    /// A request that outlasts the run still shows in the latency, or starvation would look good.
+    fn record_latency(&self, request: Request, start: Instant, tally: &mut Tally) {
+        let Request { database, kind, due } = request;
         if let Some(since_start) = Instant::now().checked_duration_since(start) {
-            let (latency, apart) = (due.elapsed(), usize::from(self.job.apart.contains(&number)));
-            count(&|it| it.latency.record(latency));
+            let (latency, apart) = (due.elapsed(), usize::from(self.job.apart.contains(&database)));
+            self.count(request, tally, |it| it.latency.record(latency));
             self.timelines.lock().expect("no holder panics")[apart].record(
                 since_start,
                 kind.writes(),

@@ -36,6 +36,9 @@ pub struct Args {
     /// How many threads in each process
     #[arg(long, default_value = "1")]
     threads: NonZeroUsize,
+    /// The most of them for one database's writes, or its reads. Its other requests wait in the process [default: all]
+    #[arg(long, value_name = "COUNT")]
+    threads_per_database: Option<NonZeroUsize>,
     /// How many idle connections each process keeps open [default: 256]
     #[arg(long)]
     connections: Option<usize>,
@@ -171,6 +174,7 @@ impl Args {
             gives_up: self.give_up,
             from: self.from.clone(),
             threads: self.threads.get(),
+            threads_per_database: self.threads_per_database.map(NonZeroUsize::get),
             connections: self.connections.unwrap_or(defined.connections),
             idle_statements: self.idle_statements,
             rate: self.rate.or(defined.rate),
