@@ -47,7 +47,12 @@ impl Meeting {
 /// All that a server of the cluster says in a meeting.
 #[cfg(test)]
 pub fn welcome() -> Vec<u8> {
-    let server = pagefold_protocol::identity::ServerId { position: 0, run: 0 };
+    welcome_of(0)
+}
+
+#[cfg(test)]
+pub fn welcome_of(run: u64) -> Vec<u8> {
+    let server = pagefold_protocol::identity::ServerId { position: 0, run };
     let identity = Identity {
         server,
         address: "elsewhere".into(),

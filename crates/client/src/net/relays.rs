@@ -90,8 +90,15 @@ impl Relays {
         };
         let mut ranked = Vec::from_iter(list.relays.into_iter().map(keep));
         ranked.sort_by_cached_key(|it| FixedState::default().hash_one((process.0, &it.listed.address)));
+        self.put_owner_last(&mut ranked);
         self.has_any.store(!ranked.is_empty(), Relaxed);
         *state = State { heard: Some((list.edition, Instant::now())), ranked };
+    }
+
+    /// A relay that takes the database over stays on the list for a moment. It is the first to serve again, so its processes would
+    /// bring it their whole backlog, just as all writers and the other relays need it.
+    fn put_owner_last(&self, ranked: &mut [Arc<Relay>]) {
+        ranked.sort_by_cached_key(|relay| relay.link().is_some_and(|link| self.lineage.is_owner_on(&link)));
     }
 
     /// The way through a relay, if that can carry on a transaction.
@@ -176,8 +183,9 @@ impl Relays {
         let (this, network, own) = (self.clone(), network.clone(), relay.clone());
         let prepare = move || {
             let condition = own.prepare(&network, &this.lineage);
-            own.end_preparing(condition);
             let mut state = lock(&this.state);
+            this.put_owner_last(&mut state.ranked);
+            own.end_preparing(condition);
             if condition == Condition::Down && state.heard.is_some_and(|(_, at)| at.elapsed() > LIST_LASTS) {
                 state.ranked.retain(|it| !Arc::ptr_eq(it, &own));
                 this.has_any.store(!state.ranked.is_empty(), Relaxed);

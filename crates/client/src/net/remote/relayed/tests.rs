@@ -13,7 +13,7 @@ use pagefold_protocol::placement::{ListedRelay, RelayList};
 use pagefold_protocol::transaction::{HeldLock, Snapshot};
 
 use super::*;
-use crate::net::meeting::welcome;
+use crate::net::meeting::welcome_of;
 use crate::net::route::Route;
 use crate::net::{Credentials, Network};
 use crate::{Settings, lock};
@@ -35,7 +35,7 @@ struct Server {
 }
 
 impl Server {
-    fn start() -> Self {
+    fn start(run: u64) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let response = Some(Ok(transaction::Answer::Page(None).into()));
@@ -44,7 +44,7 @@ impl Server {
         thread::spawn(move || {
             for socket in listener.incoming() {
                 let script = own.clone();
-                thread::spawn(move || play(&script, socket.unwrap()));
+                thread::spawn(move || play(&script, socket.unwrap(), run));
             }
         });
         Self { address, script }
@@ -59,9 +59,9 @@ impl Server {
     }
 }
 
-fn play(script: &Mutex<Script>, mut socket: TcpStream) {
+fn play(script: &Mutex<Script>, mut socket: TcpStream, run: u64) {
     let mut decoder = frame::Decoder::default();
-    socket.write_all(&welcome()).unwrap();
+    socket.write_all(&welcome_of(run)).unwrap();
     while let Ok(count @ 1..) = socket.read(decoder.space()) {
         decoder.filled(count);
         while let Some(frame) = decoder.frame::<Request>().unwrap() {
@@ -79,10 +79,9 @@ fn play(script: &Mutex<Script>, mut socket: TcpStream) {
     }
 }
 
-/// A line through the first of two relays, that relay, the other, and the owner.
-fn line() -> (Remote, [Server; 3]) {
-    let mut servers = [(); 3].map(|()| Server::start());
-    let owner = servers[2].address.clone();
+/// A line to a database that has these relays in these racks.
+fn line_to<'a>(owner: &Server, relays: impl Iterator<Item = (u32, &'a Server)>) -> Remote {
+    let owner = owner.address.clone();
     let credentials = Credentials::new(&Settings::new(&owner)).unwrap();
     let network = Network::new(vec![owner.clone()], credentials, Duration::from_secs(120));
     let route = Arc::new(Route::new(
@@ -94,10 +93,15 @@ fn line() -> (Remote, [Server; 3]) {
     ));
     let list =
         |(rack, server): (u32, &Server)| ListedRelay { address: server.address.clone(), fault_domain: rack };
-    route
-        .relays
-        .hear(RelayList { edition: 1, relays: (0..2).zip(&servers).map(list).collect() }, network.process());
-    let remote = Remote::new(network.clone(), route.clone(), network.handle());
+    route.relays.hear(RelayList { edition: 1, relays: relays.map(list).collect() }, network.process());
+    Remote::new(network.clone(), route, network.handle())
+}
+
+/// A line through the first of two relays, that relay, the other, and the owner.
+fn line() -> (Remote, [Server; 3]) {
+    let mut servers = [(); 3].map(|()| Server::start(OWNER.server.run));
+    let remote = line_to(&servers[2], (0..2).zip(&servers));
+    let (network, route) = (remote.network.clone(), remote.route.clone());
     loop {
         remote.course.reconsider();
         if let std::task::Poll::Ready(Ok(Some(way))) =
@@ -114,6 +118,22 @@ fn line() -> (Remote, [Server; 3]) {
 
 fn once(remote: &mut Remote, request: &transaction::Request) -> Outcome {
     remote.ask_once(request, &mut remote.network.deadline())
+}
+
+#[test]
+fn a_relay_that_has_become_the_owner_is_spared_while_there_are_two_others() {
+    // Relays are ranked by their addresses, which differ each time.
+    for _ in 0..16 {
+        let servers = [OWNER.server.run, 1, 2].map(Server::start);
+        let Remote { network, route, .. } = &line_to(&servers[0], servers.iter().map(|it| (0, it)));
+        let way = loop {
+            match route.relays.choose(network, None) {
+                std::task::Poll::Ready(Some(way)) => break way,
+                _ => route.relays.await_news(),
+            }
+        };
+        assert_ne!(way.link.address, servers[0].address);
+    }
 }
 
 #[test]
