@@ -239,5 +239,6 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [What independent checks found](audit.md)
 - [Checking the new features under faults](checking-features.md)
 - [Fixing the bugs of 5645dc8: what was checked](correctness-round.md)
+- [The old reproductions and other people's programs, on 0.2.0](reproductions-on-0.2.0.md)
 - [Old data, the packages and the manual, tried as a user would](old-data-and-packages.md)
 - [Relays, the commit's way and large databases: what the whole suite and the trials found](after-the-redesigns.md)

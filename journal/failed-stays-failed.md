@@ -181,7 +181,18 @@ A later trial ran Laravel 8.83's own database layer on a local file, with one `C
 | SQLite has rolled back, and the error says "Lost connection". | The same. Laravel takes it for a lost connection, but does not connect again for a transaction. And a file can't word that error. |
 | PDO's `rollBack()` is called. | Both are saved. Only PHP code can make that call. |
 
-So no cure below PDO is known. The Python programs were not tried again, since each still makes the same calls as one that the cure would rob.
+So no cure below PDO is known.
+
+The cure for the first two Python programs was then built (7b809cbe), and removed. Each program met one outage, and then ran ten jobs.
+
+| program | without the cure | with it |
+| --- | --- | --- |
+| Its own `BEGIN` has failed, and it leaves later ones to the driver. | All ten fail. | Eight are confirmed and saved. |
+| The same calls, with `isolation_level=None` and no `commit()` | All ten fail. | **Nine are confirmed, and lost.** |
+| Each job is a `WITH` that writes, and a `commit()`. | All ten fail. | Eight are confirmed and saved. |
+| The same calls, with no `commit()` | All ten fail. | **Nine are confirmed, and lost.** |
+
+The cure for `autocommit=False` was not built.
 
 ## Found by the whole suite
 

@@ -8,13 +8,15 @@ aebd363 had 37 bold scripts in its known issues, and fixing them case by case ha
 | --- | --- | --- |
 | Knex without our package confirms a commit that a fault has failed. | a script | Only to refuse Knex, and so programs that are right: [five attempts](failed-stays-failed.md#knex-without-our-package-still-open), and [seven more](bugs/knex-alone-confirms-lost-commit.md#a-further-attempt-with-a-control). |
 
-Eight more were open until last. Each has a test of its cure.
+Ten more were open until last. Each has a test of its cure.
 
 | what | the rule |
 | --- | --- |
 | A tunnel that ended let `follow` attest that a live source had stopped. | [Only a farewell lets the source go on](two-histories.md#a-closed-connection-proves-nothing). |
 | An unheard `SAVEPOINT`, a script's `BEGIN`, and a local file under `autocommit=False`. | [Read what was missed, or refuse](failed-stays-failed.md#three-programs-that-were-still-saved-in-part). |
 | Under `ids loose --exact`, a rename, a new table of that name and a `VACUUM` left a listed table loose. | [Follow the list through each commit](ids-for-each-table.md#one-commit-at-a-time). |
+| After a jump out of a busy handler, the thread's other connections saved transactions in part. | [The handler runs outside all our calls](bugs/jump-spoils-threads-other-connections.md). |
+| With `PAGEFOLD_SQLITE_INTERNALS=never`, an outage still gave "no such table". | [A false error in place of a false answer](failed-stays-failed.md#no-such-table-in-an-outage). |
 | A commit overtook one of a frozen owner, and ended its dispute. | [Only a clock that was read later speaks against a fast writer](two-clocks.md#a-commit-from-before-the-freeze). |
 | A throttled link's first commit could lack an expiry. | Requests reach the session by one path, which shows the stopwatch. A client that has no reading asks for one, as it may have to with a server of 0.1.0. |
 | A put to a folder whose mount went and returned during it. | A change, and a listing that must be whole, go by an open directory. They are repeated unless that is the one with the mark (`store/src/mount.rs`). To look for the object by its path afterwards would only have moved the race. |
