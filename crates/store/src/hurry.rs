@@ -1,12 +1,20 @@
-//! Saying that a task's reads of the commit store may wait a moment, so as to share a call with other servers'.
+//! Saying how soon a task's calls of the commit store are needed, so that a funnel knows which may wait to share a call.
 
 use std::time::Duration;
 
-/// The longest that such a read is kept waiting for that.
+/// The longest that an unhurried read is kept waiting for that.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_millis(25);
 
+/// A funnel is told this as a number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Haste {
+    Usual,
+    Unhurried,
+    Pressing,
+}
+
 tokio::task_local! {
-    static MAY_WAIT: bool;
+    static HASTE: Haste;
 }
 
 /// Does work for which nobody is waiting. What it reads is as current as ever.
@@ -16,9 +24,23 @@ pub async fn unhurried<T>(work: impl Future<Output = T>) -> T {
 
 /// The same on a condition.
 pub async fn unhurried_if<T>(may_wait: bool, work: impl Future<Output = T>) -> T {
-    MAY_WAIT.scope(may_wait, work).await
+    HASTE.scope(if may_wait { Haste::Unhurried } else { Haste::Usual }, work).await
 }
 
-pub(crate) fn may_wait() -> bool {
-    MAY_WAIT.try_with(|it| *it).unwrap_or(false)
+/// Does work whose writes, if it `is_pressing`, set the pace of a very busy database. Other servers' writes then go along with them.
+pub async fn pressing_if<T>(is_pressing: bool, work: impl Future<Output = T>) -> T {
+    HASTE.scope(if is_pressing { Haste::Pressing } else { Haste::Usual }, work).await
+}
+
+impl Haste {
+    pub fn of_this_task() -> Self {
+        HASTE.try_with(|it| *it).unwrap_or(Self::Usual)
+    }
+
+    pub fn numbered(number: Option<u64>) -> Self {
+        [Self::Unhurried, Self::Pressing]
+            .into_iter()
+            .find(|it| Some(*it as u64) == number)
+            .unwrap_or(Self::Usual)
+    }
 }

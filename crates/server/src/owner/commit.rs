@@ -55,6 +55,11 @@ impl Owner {
 }
 
 impl Batch {
+    /// How many commits it has.
+    pub fn commits(&self) -> usize {
+        self.records.len()
+    }
+
     /// Does what can be done for it while it is being written. No reader can tell. Call it once, before it is settled.
     pub fn prepare(&self) {
         if !self.owner.is_stopped() {

@@ -7,12 +7,13 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::{GROUP, MAY_WAIT, PORT, is_read, is_wanted};
+use super::{GROUP, HASTE, PORT, is_read, is_wanted};
+use crate::StoreError;
 use crate::etcd::Credentials;
 use crate::etcd::backoff::Backoff;
 use crate::etcd::channel::{Channel, Failure};
 use crate::etcd::wire::{StatusRequest, TxnRequest, TxnResponse};
-use crate::{StoreError, hurry};
+use crate::hurry::Haste;
 
 /// The variable in which a supervisor tells its servers of funnels, as `MEMBER=FUNNEL,...`. Both are URLs.
 pub const FUNNELS: &str = "PAGEFOLD_ETCD_FUNNELS";
@@ -75,7 +76,7 @@ impl Entrance {
                 self.check(member);
             }
         };
-        let headers = [(PORT, port), (GROUP, group), (MAY_WAIT, hurry::may_wait().into())];
+        let headers = [(PORT, port), (GROUP, group), (HASTE, Haste::of_this_task() as u64)];
         tokio::select! {
             biased;
             outcome = self.funnel.call_with(&headers, request) => match outcome {

@@ -4,61 +4,52 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep_until};
 
 use super::batch::{Batch, Fit};
+use super::timetable::{Overlap, Ticket, Timetable};
 use crate::etcd::channel::{CALL_LIMIT, Channel, Failure};
 use crate::etcd::wire::{TxnRequest, TxnResponse};
-use crate::hurry;
+use crate::hurry::Haste;
 
-/// A call holds up the next for no longer. One that an election has dropped gets no answer for seconds.
-const LONGEST_WAIT: Duration = Duration::from_millis(50);
-/// Calls that overlap begin at least this far apart.
-const SHORTEST_WAIT: Duration = Duration::from_millis(4);
-/// After a call, the line rests this long for each request in it beyond the first few. A lone caller never waits for that.
-const REST_FOR_A_REQUEST: Duration = Duration::from_micros(500);
-const FEW: usize = 2;
-const LONGEST_REST: Duration = Duration::from_millis(3);
+/// A call that took longer says no more about the usual one.
+const LONGEST_COUNTED: Duration = Duration::from_millis(100);
 /// A log has up to three writes of one key under way. A crowd that wants one key is sent to etcd itself, which is quicker at that.
 const MOST_CLASHES: u8 = 2;
 
 type Outcome = Result<TxnResponse, Failure>;
 
-/// When a line may start a call beside one that is under way.
-#[derive(Clone, Copy)]
-pub enum Overlap {
-    /// Only if that is overdue.
-    None,
-    /// Half way through a usual one. A log writes again just after its answer, and would otherwise always miss a call.
-    Half,
+pub struct Line {
+    arrivals: mpsc::UnboundedSender<Waiting>,
+    timetable: Arc<Mutex<Timetable>>,
 }
-
-pub struct Line(mpsc::UnboundedSender<Waiting>);
 
 struct Waiting {
     request: TxnRequest,
     /// The connection that is known to lead to the caller's group.
     connection: u64,
-    /// When it starts a call, if no other has.
-    due: Instant,
+    ticket: Ticket,
     clashes: u8,
     reply: oneshot::Sender<Outcome>,
 }
 
 impl Line {
     pub fn start(member: Arc<Channel>, overlap: Overlap) -> Self {
-        let (sender, arrivals) = mpsc::unbounded_channel();
-        tokio::spawn(run(member, overlap, arrivals));
-        Self(sender)
+        let (arrivals, receiver) = mpsc::unbounded_channel();
+        let timetable = Arc::new(Mutex::new(Timetable::new(overlap, Instant::now())));
+        tokio::spawn(run(member, timetable.clone(), receiver));
+        Self { arrivals, timetable }
     }
 
     /// Sends a request once at most, and not at all if this is dropped while it waits.
-    pub async fn call(&self, request: TxnRequest, connection: u64, may_wait: bool) -> Outcome {
-        let due = Instant::now() + if may_wait { hurry::LONGEST_WAIT } else { Duration::ZERO };
+    pub async fn call(&self, request: TxnRequest, connection: u64, haste: Haste) -> Outcome {
+        let ticket = self.timetable.lock().ticket(haste, Instant::now());
         let (reply, outcome) = oneshot::channel();
-        _ = self.0.send(Waiting { request, connection, due, clashes: 0, reply });
+        _ = self.arrivals.send(Waiting { request, connection, ticket, clashes: 0, reply });
         outcome.await.unwrap_or_else(|_| Err(Failure::InDoubt("its funnel has stopped".into())))
     }
 }
@@ -69,40 +60,48 @@ impl Waiting {
     }
 }
 
-async fn run(member: Arc<Channel>, overlap: Overlap, mut arrivals: mpsc::UnboundedReceiver<Waiting>) {
-    let (mut waiting, usual) = (VecDeque::new(), Arc::new(Mutex::new(Duration::ZERO)));
+async fn run(
+    member: Arc<Channel>,
+    timetable: Arc<Mutex<Timetable>>,
+    mut arrivals: mpsc::UnboundedReceiver<Waiting>,
+) {
+    let (mut waiting, usual) = (VecDeque::<Waiting>::new(), Arc::new(Mutex::new(Duration::ZERO)));
+    let mut last_call = None::<JoinHandle<()>>;
     loop {
-        let mut due = waiting.iter().map(|it: &Waiting| it.due).min();
-        while due.is_none_or(|due| Instant::now() < due) {
+        let start_for = |it: &Waiting| timetable.lock().start_for(it.ticket);
+        let mut start = waiting.iter().map(start_for).min();
+        while start.is_none_or(|start| Instant::now() < start) {
             tokio::select! {
                 biased;
                 next = arrivals.recv() => {
                     let Some(next) = next else { return };
-                    due = Some(due.map_or(next.due, |due| due.min(next.due)));
+                    start = start.into_iter().chain([start_for(&next)]).min();
                     waiting.push_back(next);
                 }
-                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
+                Some(_) = OptionFuture::from(last_call.as_mut()) => {
+                    last_call = None;
+                    timetable.lock().ended(Instant::now());
+                    start = waiting.iter().map(start_for).min();
+                }
+                () = sleep_until(start.unwrap_or_else(Instant::now)), if start.is_some() => {}
             }
         }
         waiting.extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
-        let batch = gather(&mut waiting, &member);
-        let crowd = batch.iter().filter(|it| it.due <= Instant::now()).count().saturating_sub(FEW) as u32;
+        let (batch, began) = (gather(&mut waiting, &member), Instant::now());
         if batch.is_empty() {
             continue;
         }
-        let wait = match overlap {
-            Overlap::None => LONGEST_WAIT,
-            Overlap::Half => (*usual.lock() / 2).max(SHORTEST_WAIT),
-        };
-        let (call, usual, began) = (send(member.clone(), batch), usual.clone(), Instant::now());
-        let call = tokio::spawn(async move {
+        timetable.lock().began(
+            batch.iter().filter(|it| it.ticket.due <= began).count(),
+            *usual.lock(),
+            began,
+        );
+        let (call, usual) = (send(member.clone(), batch), usual.clone());
+        last_call = Some(tokio::spawn(async move {
             call.await;
             let mut usual = usual.lock();
-            *usual = (*usual * 7 + began.elapsed().min(2 * LONGEST_WAIT)) / 8;
-        });
-        if timeout(wait, call).await.is_ok() && crowd > 0 {
-            sleep(LONGEST_REST.min(REST_FOR_A_REQUEST * crowd)).await;
-        }
+            *usual = (*usual * 7 + began.elapsed().min(LONGEST_COUNTED)) / 8;
+        }));
     }
 }
 

@@ -7,6 +7,7 @@
 mod batch;
 mod entrance;
 mod line;
+mod timetable;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,19 +26,21 @@ use tokio_rustls::TlsAcceptor;
 
 pub(super) use self::entrance::Entrance;
 pub use self::entrance::FUNNELS;
-use self::line::{Line, Overlap};
+use self::line::Line;
+use self::timetable::Overlap;
 use super::Credentials;
 use super::channel::{Channel, Failure, NOT_SENT, PREFIX_BYTES, Socket, WINDOW_BYTES, frame};
 use super::wire::{Request, StatusRequest, TxnRequest, TxnResponse};
 use crate::StoreError;
+use crate::hurry::Haste;
 
 /// A larger request gains nothing from a batch, and would hold it up.
 const LARGEST_REQUEST: usize = 128 << 10;
 /// The headers that name the member's port, and the id of the group that the caller expects there.
 const PORT: &str = "member-port";
 const GROUP: &str = "group-id";
-/// This one is 1 for a caller that is [in no hurry](crate::unhurried).
-const MAY_WAIT: &str = "may-wait";
+/// This one has the number of a [`Haste`].
+const HASTE: &str = "haste";
 /// Those who have proved nothing yet get this many sockets, for this long.
 const MOST_HANDSHAKES: usize = 256;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
@@ -165,10 +168,12 @@ impl Shared {
         if number(GROUP) != Some(group) {
             return Err(decline("its member is of another group"));
         }
-        match is_read(&request) {
-            true => member.reads.call(request, connection, number(MAY_WAIT) == Some(1)).await,
-            false => member.writes.call(request, connection, false).await,
-        }
+        let haste = Haste::numbered(number(HASTE));
+        let (line, heeded) = match is_read(&request) {
+            true => (&member.reads, Haste::Unhurried),
+            false => (&member.writes, Haste::Pressing),
+        };
+        line.call(request, connection, if haste == heeded { haste } else { Haste::Usual }).await
     }
 
     fn member(&self, port: u16) -> Option<Arc<Member>> {
