@@ -163,6 +163,11 @@ impl Group {
         self.log.get_or_init(|| (self.host.start_log)(self.log_store.clone())).clone()
     }
 
+    /// Whether servers' writes to it are merged, so that their number matters little.
+    pub fn has_funnels(&self) -> bool {
+        self.etcd.as_ref().is_some_and(|it| it.has_funnels())
+    }
+
     /// An id in this group.
     pub fn database_id(&self, random: u64) -> DatabaseId {
         Locator::id_in(self.number, random)

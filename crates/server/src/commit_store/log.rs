@@ -122,7 +122,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
         let mut durable = None;
         let resume = match flights.len() {
             0 => pace.resume_at(&ready),
-            1 if urgency == Urgency::Usual => stride.second_at(&ready, &bustle),
+            1 if urgency == Urgency::Usual && !has_failed.load(Relaxed) => stride.second_at(&ready, &bustle),
             _ => None,
         };
         let is_idle = flights.is_empty() && ready.is_empty();

@@ -59,7 +59,7 @@ pub struct Planner {
 impl Planner {
     /// Plans for this server's pool whenever that falls to it, until it is cancelled.
     pub async fn keep_planning(&self, packs: &dyn PackStore) {
-        let (mut plan, began) = (Plan::default(), Instant::now());
+        let (mut plan, began) = (Plan::new(self.members.home.has_funnels()), Instant::now());
         loop {
             sleep(PLAN_EVERY).await;
             if self.is_in_charge()
@@ -86,6 +86,7 @@ impl Planner {
         let mut servers = self.members.servers_heard_within(home, LONGEST_BEAT);
         let mut others =
             BTreeSet::from_iter(fastrand::choose_multiple(Plan::pools_of_guests(&servers), OTHER_POOLS));
+        others.extend(Plan::pools_of_heirs(&servers));
         if plan.needs_loan() {
             let all = self.groups.numbers().into_iter().filter(|number| *number != home.number);
             others.extend(fastrand::choose_multiple(all, OTHER_POOLS));

@@ -2,6 +2,7 @@
 
 mod relay_load;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,10 +114,13 @@ impl Heartbeat {
             leads.iter().flat_map(|group| &group.urls).filter_map(|url| url.rsplit("://").next());
         let votes = members.any(|member| host(member) == host(&self.address));
         leads.retain(|group| group.store.leader().map(host) == Some(host(&self.address)));
-        let (headroom, stolen) = {
+        let (headroom, stolen, stolen_now) = {
             let (assessor, headroom) = &*self.assessment.lock();
-            (*headroom, assessor.stolen())
+            (*headroom, assessor.stolen(), assessor.stolen_now())
         };
+        let busiest = databases.first().and_then(|first| entries.iter().find(|it| it.id() == first.id));
+        let relays = busiest.into_iter().flat_map(|it| it.tracker.lock().relays.clone());
+        let relay_homes = BTreeSet::from_iter(relays.map(|it| it.home.number));
         let report = Report {
             rack: self.rack.lock().clone(),
             headroom,
@@ -130,6 +134,8 @@ impl Heartbeat {
             relayed,
             votes,
             stolen,
+            stolen_now,
+            relay_homes: relay_homes.into_iter().collect(),
             core_set: self.core_set.lock().filter(|_| self.groups.upgrade().is_complete(ProtocolVersion::V7)),
         };
         Server {

@@ -105,11 +105,20 @@ pub struct Assessor {
     late_seconds: u8,
     /// The stolen part of the last few seconds, and what is remembered of its peak.
     stolen: [f32; 2],
+    /// That of each of the last seconds.
+    stolen_each_second: [f32; 11],
 }
 
 /// Takes one second's figure into an average, and returns that.
 pub fn smooth(average: &mut Option<f32>, latest: f32) -> f32 {
     *average.insert(average.map_or(latest, |before| before + (latest - before) * LATEST_WEIGHT))
+}
+
+/// The middle one, or the mean of the two in the middle. It is 0 if there are none.
+pub(super) fn median(values: impl Iterator<Item = f32>) -> f32 {
+    let mut all = Vec::from_iter(values);
+    all.sort_by(f32::total_cmp);
+    all.get(all.len() / 2).map_or(0.0, |upper| (upper + all[(all.len() - 1) / 2]) / 2.0)
 }
 
 impl Assessor {
@@ -157,6 +166,8 @@ impl Assessor {
         let [lately, peak] = &mut self.stolen;
         *lately += (usage.stolen - *lately) * LATEST_WEIGHT_IN_STOLEN;
         *peak = lately.max(*peak * STOLEN_KEPT);
+        self.stolen_each_second.rotate_right(1);
+        self.stolen_each_second[0] = usage.stolen;
 
         let most = if self.late_seconds >= SECONDS_UNTIL_SHUNNED { load } else { f32::MAX };
         let usual = self.usual_supply.get_or_insert(supply);
@@ -176,6 +187,11 @@ impl Assessor {
     /// has little to steal.
     pub fn stolen(&self) -> f32 {
         self.stolen[1]
+    }
+
+    /// The same in the typical one of the last eleven seconds. It knows nothing of a spell that was short, or is over.
+    pub fn stolen_now(&self) -> f32 {
+        median(self.stolen_each_second.into_iter())
     }
 
     /// Whether the last second gave no sign of strain.

@@ -89,11 +89,17 @@ pub struct Plan {
     moves: BTreeMap<DatabaseId, (Move, Duration)>,
     standbys_kept_until: BTreeMap<DatabaseId, Duration>,
     needs_loan: bool,
+    has_funnels: bool,
     /// Since when each server that is strained has been so.
     strained_since: BTreeMap<ServerKey, Duration>,
 }
 
 impl Plan {
+    /// For a pool whose group does or does not have funnels.
+    pub fn new(has_funnels: bool) -> Self {
+        Self { has_funnels, ..Self::default() }
+    }
+
     /// Whether the last round has left a server overloaded or a large one filling up, so that other pools' servers might help.
     pub fn needs_loan(&self) -> bool {
         self.needs_loan
@@ -111,6 +117,14 @@ impl Plan {
         pool.iter().flat_map(of).collect()
     }
 
+    /// The other pools with relays that may have to take over from one of these servers.
+    pub fn pools_of_heirs(pool: &[Server]) -> BTreeSet<u16> {
+        let of = |it: &Server| {
+            Vec::from_iter(it.report.relay_homes.iter().copied().filter(|home| *home != it.key.home))
+        };
+        pool.iter().filter(|it| it.must_be_left()).flat_map(of).collect()
+    }
+
     /// What the servers of the pool `home` should do now. Any others among `servers` may be given databases.
     pub fn next_steps<'a>(&mut self, now: Duration, home: u16, servers: &'a [Server]) -> Vec<Step<'a>> {
         self.follow_moves(now, servers);
@@ -126,7 +140,7 @@ impl Plan {
         let have_escaped = round.leave_busy_hosts();
         self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved || !have_escaped;
         round.leave_room_for_relayed();
-        round.tidy();
+        round.tidy(self.has_funnels);
         let mut steps = Vec::new();
         for (each, step) in round.into_moves() {
             self.moves.insert(each.database, (each, now + UNTIL_REPORTED));

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::assessment::median;
 use super::choice::{ALIKE, lot};
 use super::{Demand, Server, Strain, host};
 
@@ -18,7 +19,7 @@ const AIMED_AT: f32 = 0.4;
 /// Below this part of a machine, a database is not what fills that, and could do with less.
 const QUARTER: f32 = 0.25;
 /// A server that is fuller with other work gets a relay only for want of another.
-const HAS_ROOM: f32 = 0.3;
+pub(super) const HAS_ROOM: f32 = 0.3;
 /// A large machine needs only this part idle, or a core if that is more, to ride out a fold.
 const SLACK: f32 = 0.2;
 /// The part of a machine's limit that a database has to take by itself.
@@ -28,6 +29,10 @@ const FEWEST_REQUESTS: f32 = 500.0;
 /// Each client has two.
 const FEWEST: usize = 2;
 const MOST: usize = 32;
+/// A load that is so many times what it was some ten seconds ago is rising, and relays are counted for as much growth again.
+const RISING: f32 = 1.15;
+const MOST_FORESEEN: f32 = 1.5;
+const LOOKING_BACK: Duration = Duration::from_secs(10);
 /// How long it takes for a change to show in the reports.
 const UNTIL_REPORTED: Duration = Duration::from_secs(5);
 
@@ -48,6 +53,8 @@ pub struct Sizer {
     quiet_until: Duration,
     /// A relay that is to leave once there are so many.
     replaced: Option<(String, usize)>,
+    /// The database's requests a second, as they have lately been, and when that was worked out.
+    usual_requests: Option<(f32, Duration)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +81,7 @@ impl Sizer {
         relays: &[String],
         is_warming: bool,
     ) -> Option<Change> {
+        let growth = self.growth(now, field.demand.requests);
         if is_warming {
             self.quiet_until = now + UNTIL_REPORTED;
         } else if let Some((address, count)) = self.replaced.take() {
@@ -82,7 +90,7 @@ impl Sizer {
                 false => Change::Resize(count - 1),
             });
         }
-        let Some(Call { urge, count, seconds }) = field.called_for(relays) else {
+        let Some(Call { urge, count, seconds }) = field.called_for(relays, growth) else {
             self.pending = None;
             return None;
         };
@@ -100,6 +108,15 @@ impl Sizer {
             self.replaced = Some((field.misfit(relays)?.address.clone(), count));
         }
         Some(Change::Resize(count))
+    }
+
+    /// How many times its load a database will have once new relays serve, if it goes on as it has.
+    fn growth(&mut self, now: Duration, requests: f32) -> f32 {
+        let (usual, at) = self.usual_requests.get_or_insert((requests, now));
+        *usual +=
+            (requests - *usual) * (now - std::mem::replace(at, now)).div_duration_f32(LOOKING_BACK).min(1.0);
+        let growth = requests / usual.max(FEWEST_REQUESTS);
+        if growth >= RISING { growth.min(MOST_FORESEEN) } else { 1.0 }
     }
 
     /// Whether it may soon need another server.
@@ -121,13 +138,6 @@ pub fn is_in_demand(requests: f32) -> bool {
 /// The load that a machine carries well, if it has so much to give. It is half of a small one.
 fn limit(supply: f32) -> f32 {
     (supply - (SLACK * supply).max(1.0)).max(HALF_FULL * supply)
-}
-
-/// The middle one, or the mean of the two in the middle. It is 0 if there are none.
-fn median(values: impl Iterator<Item = f32>) -> f32 {
-    let mut all = Vec::from_iter(values);
-    all.sort_by(f32::total_cmp);
-    all.get(all.len() / 2).map_or(0.0, |upper| (upper + all[(all.len() - 1) / 2]) / 2.0)
 }
 
 fn fullness(server: &Server) -> f32 {
@@ -172,25 +182,26 @@ struct Flaws {
 }
 
 impl<'a> Field<'a> {
-    fn called_for(&self, relays: &[String]) -> Option<Call> {
+    fn called_for(&self, relays: &[String], growth: f32) -> Option<Call> {
         let (id, owner, count) = (self.demand.id, self.owner.report.headroom?, relays.len());
         // A database that has lost all that it had would otherwise go on replacing them.
         let none = Call { urge: Urge::None, count: 0, seconds: 300 };
         if count == 0 {
-            return Some(self.call_for_first().unwrap_or(none));
+            return Some(self.call_for_first(growth).unwrap_or(none));
         }
         let servers = || relays.iter().filter_map(|it| self.find(it));
         let whole = self.owner.report.load + servers().map(|it| it.relaying(id)).sum::<f32>();
         if whole < limit(owner.supply) / 2.0 {
             return Some(none);
         }
-        let typical = median(servers().map(fullness));
         let own_part = median(servers().map(|it| it.fullness(it.relaying(id))));
+        let (typical, own_part) =
+            (median(servers().map(fullness)) + own_part * (growth - 1.0), own_part * growth);
         let enough_for =
             |fullness: f32| ((count as f32 * fullness / AIMED_AT).ceil() as usize).clamp(FEWEST, MOST);
         if count < FEWEST || typical > HALF_FULL && own_part > QUARTER && count < MOST {
             // A job or a busy host fills them for some seconds. So does a backlog, which shows no more than that they are too few.
-            let seconds = if typical > TOO_FULL || count < FEWEST { 3 } else { 20 };
+            let seconds = if typical > TOO_FULL || growth > 1.0 || count < FEWEST { 3 } else { 20 };
             return Some(Call { urge: Urge::More, count: enough_for(typical).min(2 * count), seconds });
         }
         if own_part < QUARTER && count > FEWEST {
@@ -201,7 +212,7 @@ impl<'a> Field<'a> {
     }
 
     /// It is the machine that has to be full. Relays do nothing for one thread that is.
-    fn call_for_first(&self) -> Option<Call> {
+    fn call_for_first(&self, growth: f32) -> Option<Call> {
         let (&Demand { requests, cores, .. }, owner) = (self.demand, self.owner.report.headroom?);
         let is_pressed = is_candidate((requests, cores), owner.cores)
             && cores >= OWN_PART * limit(owner.supply)
@@ -213,15 +224,16 @@ impl<'a> Field<'a> {
         let may_move = self.demand.moving_to.is_some()
             || owner.supply < HALF_FULL * owner.cores
             || self.servers.iter().any(is_larger);
-        // A fold fills a small machine for a second or two, but saturation has lasted longer.
-        let (count, seconds) = if is_saturated(self.owner) { (2 * FEWEST, 1) } else { (FEWEST, 3) };
+        // A fold fills a small machine for a second or two, but saturation has lasted longer. Two would not last a steep rise.
+        let (count, seconds) =
+            if is_saturated(self.owner) || growth >= MOST_FORESEEN { (2 * FEWEST, 1) } else { (FEWEST, 3) };
         Some(Call { urge: Urge::More, count, seconds: if may_move { 12 } else { seconds } })
     }
 
     /// A relay whose machine is slow, is kept waiting by its host, or is taken by other work.
     fn misfit(&self, relays: &[String]) -> Option<&'a Server> {
         let all = relays.iter().filter_map(|it| self.find(it));
-        all.filter(|it| !self.can_bear(it) || it.is_robbed() || fullness(it) > TOO_FULL)
+        all.filter(|it| !self.can_bear(it) || it.is_kept_waiting() || fullness(it) > TOO_FULL)
             .max_by(|one, other| fullness(one).total_cmp(&fullness(other)))
     }
 
@@ -247,7 +259,9 @@ impl<'a> Field<'a> {
             .iter()
             .filter(|it| it.address != self.owner.address && !relays.contains(&it.address));
         let judged = free.map(|server| {
-            let cost = self.other_work(server).min(1.0) + ALIKE * lot(self.demand.id, server);
+            let cost = self.other_work(server).min(1.0)
+                + 2.0 * server.report.stolen
+                + ALIKE * lot(self.demand.id, server);
             (server, self.flaws(server, relays), cost)
         });
         judged.min_by(|one, other| one.1.cmp(&other.1).then(one.2.total_cmp(&other.2))).map(|it| it.0)

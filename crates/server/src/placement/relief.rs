@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::escape::is_very_busy;
 use super::relaying::is_candidate;
 use super::round::{Account, BARELY_FITS, FITS, NOTABLE, Round, UNTIL_MEASURED, cheapest};
 use super::tidying::ROOMY;
@@ -25,7 +26,7 @@ const BRIMFUL: f32 = 0.95;
 /// An owner with relays that has been strained for so long may have a slow machine, and its best relay's is worth one try.
 const LASTING: Duration = Duration::from_secs(15);
 /// A database that takes less of a machine does not disturb it.
-const NEGLIGIBLE: f32 = 0.01;
+const NEGLIGIBLE: f32 = 0.002;
 /// Nor does any, while the owner of a database with relays is no fuller than this. Each move stalls its clients.
 const AT_EASE: f32 = 0.4;
 /// What counts for and against a server, each as if it were so much fuller.
@@ -180,6 +181,7 @@ pub fn cost(account: &Account<'_>, demand: &Demand, growth: f32) -> f32 {
         (demand.standby == Some(account.server.key), IS_WARM),
         (account.is_beside_leader_of(demand), IS_BESIDE_LEADER),
         (!account.server.report.relayed.is_empty(), HAS_RIVAL),
+        (account.server.report.databases.first().is_some_and(is_very_busy), HAS_RIVAL),
         (demand.group != account.server.key.home, IS_IN_OTHER_CELL),
         (account.has_notable() && demand.cores >= NOTABLE * account.server.cores(), HAS_RIVAL),
         (!account.has_cache_for(demand), LACKS_CACHE),

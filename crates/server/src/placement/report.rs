@@ -68,6 +68,12 @@ pub struct Report {
     /// As in [`Assessor::stolen`](super::Assessor::stolen).
     #[serde(skip)]
     pub stolen: f32,
+    /// As in [`Assessor::stolen_now`](super::Assessor::stolen_now).
+    #[serde(skip)]
+    pub stolen_now: f32,
+    /// The pools of the relays that serve its busiest database.
+    #[serde(skip)]
+    pub relay_homes: Vec<u16>,
 }
 
 /// What one database takes of a relay.
@@ -173,9 +179,19 @@ impl Server {
         self.report.stolen >= ROBBED_FROM
     }
 
-    /// Whether it is, or may soon be again.
+    /// Whether its host is keeping it waiting now, and not just for a moment.
+    pub fn is_kept_waiting(&self) -> bool {
+        self.report.stolen_now >= SHUNNED_FROM
+    }
+
+    /// Whether it is both, so that its databases are better off elsewhere.
+    pub fn must_be_left(&self) -> bool {
+        self.is_robbed() && self.is_kept_waiting()
+    }
+
+    /// Whether it is either, or may soon be again.
     pub fn has_busy_host(&self) -> bool {
-        self.report.stolen >= SHUNNED_FROM
+        self.report.stolen >= SHUNNED_FROM || self.is_kept_waiting()
     }
 
     /// Whether both draw on the same cores, so that neither can relieve the other.

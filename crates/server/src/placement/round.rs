@@ -123,7 +123,10 @@ impl<'a> Round<'a> {
             strained_for: Duration::ZERO,
         };
         let accounts = servers.iter().map(open).collect();
-        let relayed = servers.iter().flat_map(|it| &it.report.relayed).map(|it| it.id).collect();
+        // The relays may all be in pools that have not been read.
+        let owners = servers.iter().filter(|it| !it.report.relay_homes.is_empty());
+        let owned = owners.filter_map(|it| Some(it.report.databases.first()?.id));
+        let relayed = servers.iter().flat_map(|it| &it.report.relayed).map(|it| it.id).chain(owned).collect();
         let mut round = Self { home, accounts, relayed, moving: BTreeSet::new(), new: Vec::new() };
         under_way.for_each(|each| round.book(each));
         round

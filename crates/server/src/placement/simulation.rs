@@ -126,7 +126,7 @@ impl Fleet {
         let weights = Vec::from_iter((1..=DATABASES).map(|rank| (rank as f32).powf(-0.9)));
         let scale = RATE / weights.iter().sum::<f32>();
         let rates = weights.repeat(shape.machines.div_ceil(1000)).iter().map(|it| it * scale).collect();
-        let plans = (0..cells).map(|_| Plan::default()).collect();
+        let plans = (0..cells).map(|_| Plan::new(true)).collect();
         let teams = (shape.cores[0] == shape.cores[1]).then(BTreeMap::new);
         let mut fleet =
             Self { shape, rng, now: 0, machines, rates, plans, moves: Vec::new(), loans: 0, teams };
@@ -213,6 +213,10 @@ impl Fleet {
         if has_news || (self.now as usize + number).is_multiple_of(3) {
             machine.databases.sort_by(|one, other| other.demand.cores.total_cmp(&one.demand.cores));
             (report.headroom, report.stolen) = (Some(headroom), machine.assessor.stolen());
+            report.stolen_now = machine.assessor.stolen_now();
+            let team = machine.databases.first().and_then(|it| self.teams.as_ref()?.get(&it.demand.id));
+            let serving = team.into_iter().flat_map(|it| &it.relays).filter(|(_, since)| *since <= self.now);
+            report.relay_homes = serving.map(|(relay, _)| (relay / self.shape.cell) as u16).collect();
             let relayed = |&(id, _, cores): &_| Relayed { id, cores: cores * measured, traffic: 0.0 };
             report.relayed = machine.relayed.iter().map(relayed).collect();
             let owning = machine.databases.iter().map(|it| it.demand.cores);
@@ -226,6 +230,7 @@ impl Fleet {
     fn plan(&mut self, cell: u16) {
         let mut servers = self.pool(cell);
         let mut others = Plan::pools_of_guests(&servers);
+        others.extend(Plan::pools_of_heirs(&servers));
         if self.plans[usize::from(cell)].needs_loan() {
             others.extend((0..3).map(|_| self.rng.u16(..self.plans.len() as u16)).filter(|it| *it != cell));
         }
@@ -414,7 +419,7 @@ fn keeps_up_with_hot_spots(machines: usize, seed: u64, spells: &[&str]) {
     for spell in spells {
         match *spell {
             "hot spots move" => fleet.move_hot_spots(),
-            "planners start afresh" => fleet.plans.fill_with(Plan::default),
+            "planners start afresh" => fleet.plans.fill_with(|| Plan::new(true)),
             "a rack is lost" => {
                 let (all, cold) = fleet.lose_rack();
                 assert!(cold * 200 < all, "{cold} of {all} had no standby in another rack");
@@ -560,6 +565,50 @@ fn databases_leave_machines_with_busy_hosts_unless_all_have_such() {
             (Vec::from_iter(parts.iter().step_by(10)), moves.last().map(|it| it.0 - began));
         println!("one in {one_in}: {each_10_s:.1?}% there; {} moves, the last after {last:?} s", moves.len());
         assert!(if one_in == 1 { last < Some(30) } else { parts[40] < 1.0 });
+    }
+}
+
+/// The load rises for 50 s and then stays, while hosts have long busy spells and short ones.
+#[test]
+fn a_rising_load_gets_its_relays_in_time_and_then_few_databases_move() {
+    for seed in 0..3 {
+        let mut fleet = Fleet::new(Shape { machines: 240, cell: 16, ..NOISY }, seed);
+        let (rates, mut spells) = (fleet.rates.clone(), vec![0; fleet.machines.len()]);
+        let (mut fullest, mut on_busy_host, mut robbed) = (0.0f32, 0, 0.0);
+        for second in 1..=350 {
+            fleet.rates = rates.iter().map(|it| it * (second as f32 / 50.0).min(1.0)).collect();
+            for (machine, ends) in fleet.machines.iter_mut().zip(&mut spells) {
+                match fleet.rng.u16(..1200) {
+                    _ if *ends > second => {}
+                    _ if *ends == second => machine.stolen = 0.1,
+                    0 => (machine.stolen, *ends) = (0.55, second + 180),
+                    1..3 => (machine.stolen, *ends) = (0.75, second + 5),
+                    _ => {}
+                }
+            }
+            fleet.step();
+            let owns_busiest = |it: &&Machine| it.databases.iter().any(|it| it.demand.id.0 == 0);
+            let relays = fleet.machines.iter().filter(|it| it.relayed.iter().any(|it| it.0 == DatabaseId(0)));
+            if second <= 60 {
+                fullest =
+                    fullest.max(assessment::median(relays.map(|it| it.seen.fullness(it.seen.report.load))));
+            } else {
+                on_busy_host += usize::from(fleet.machines.iter().find(owns_busiest).unwrap().stolen >= 0.3);
+                let owned =
+                    fleet.machines.iter().filter(|it| it.stolen > MOST_STOLEN).flat_map(|it| &it.databases);
+                robbed += owned.map(|it| rates[it.demand.id.0 as usize]).sum::<f32>() / RATE / 2.9;
+            }
+        }
+        let mut late = BTreeMap::<Reason, usize>::new();
+        fleet.moves.iter().filter(|it| it.0 > 60).for_each(|it| *late.entry(it.1).or_default() += 1);
+        let busiest = fleet.moves.iter().filter(|it| it.0 > 60 && it.2 == DatabaseId(0)).count();
+        let busy = fleet.moves.iter().filter(|it| it.0 > 60 && it.2.0 < 100).count();
+        println!(
+            "seed {seed}: the busiest's typical relay was {fullest:.2} full at most. After 60 s it was on a busy host for {on_busy_host} s and moved \
+             {busiest} times, the 100 busiest moved {busy} times, and {robbed:.1}% of the load was on robbed machines. {late:?}; {} relays",
+            fleet.relays().count()
+        );
+        assert!(fullest < 0.8 && busiest <= 2 && robbed < 3.0);
     }
 }
 

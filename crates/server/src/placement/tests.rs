@@ -157,6 +157,43 @@ fn a_database_with_relays_has_its_machine_to_itself_and_tries_one_other_if_that_
     }
 }
 
+#[test]
+fn a_very_busy_database_leaves_a_busy_host_soon_after_it_came_and_for_its_best_relay() {
+    let losing = |server: Server, peak, now| server.with(|it| (it.stolen, it.stolen_now) = (peak, now));
+    let with = |peak, now, commits| {
+        steps(&[
+            losing(server("a", 1.0, &[0.2]), peak, now).with_each(|it| (it.commits, it.stay) = (commits, 25)),
+            server("b", 1.0, &[]),
+        ])
+        .len()
+    };
+    assert_eq!([with(0.35, 0.35, 300.0), with(0.5, 0.5, 20.0), with(0.5, 0.5, 300.0)], [0, 0, 1]);
+    assert_eq!(with(0.6, 0.1, 300.0), 0, "the spell is over");
+
+    let owner = losing(server("a", 1.0, &[0.7]), 0.5, 0.5).with(|it| it.relay_homes = vec![0, 1]);
+    assert_eq!(Plan::pools_of_heirs(std::slice::from_ref(&owner)), [1].into());
+    let [robbed, slow, best] = [("robbed", 0.3, 0.3), ("slow", 0.5, 0.05), ("best", 0.4, 0.05)]
+        .map(|(name, spent, part)| losing(relay(name, 70, spent), part, part));
+    let idle = server("idle", 1.0, &[]);
+    assert_eq!(steps(&[owner.clone(), idle.clone(), robbed.clone()]), ["70 to idle: BusyHost"]);
+    assert_eq!(steps(&[owner, idle, robbed, slow, best.in_pool(1)]), ["70 to best: BusyHost"]);
+}
+
+#[test]
+fn relays_are_added_early_for_a_load_that_is_rising() {
+    let (servers, relays) = ([relay("x", 50, 0.45), relay("y", 50, 0.45)], ["x", "y"].map(String::from));
+    let change_with = |rise: f32| {
+        let (mut sizer, owner) = (relaying::Sizer::default(), server("a", 1.0, &[0.5]));
+        (0..30u8).find_map(|now| {
+            let demand = &Demand { requests: 500.0 + rise * f32::from(now), ..demand(0.5) };
+            let field =
+                relaying::Field { demand, owner: &owner, servers: &servers, failed: &[], dropped: &[] };
+            sizer.next(Duration::from_secs(now.into()), &field, &relays, false)
+        })
+    };
+    assert_eq!([change_with(0.0), change_with(25.0)], [None, Some(relaying::Change::Resize(3))]);
+}
+
 /// The first change to the relays of an owner's busiest database, and after how many seconds it comes.
 fn first_change(owner: &Server, servers: &[Server], relays: &[&str]) -> Option<(u64, relaying::Change)> {
     let field =
@@ -371,7 +408,13 @@ fn a_cell_borrows_a_large_machine_and_gives_it_back() {
 
     let host = server("a", 4.0, &[0.1]).with_each(|it| it.group = 1);
     assert_eq!(Plan::pools_of_guests(std::slice::from_ref(&host)), [1].into());
-    assert_eq!(steps(&[host, server("home", 1.0, &[]).in_pool(1)]), ["10 to home: BackToCell"]);
+    let after = |stay, requests| {
+        steps(&[
+            host.clone().with_each(|it| (it.stay, it.requests) = (stay, requests)),
+            server("home", 1.0, &[]).in_pool(1),
+        ])
+    };
+    assert_eq!([after(100, 50.0), after(100, 1.0), after(700, 50.0)].concat(), ["10 to home: BackToCell"; 2]);
 }
 
 #[test]
@@ -397,14 +440,18 @@ fn a_database_that_commits_often_goes_beside_etcds_leader_if_that_has_ample_room
 
 #[test]
 fn a_group_that_takes_many_writes_gets_fewer_owners() {
-    let pool = |count| {
+    let pool = |count, has_funnels| {
         let owner = |n: u8| {
             server(&format!("s{n}"), 1.0, &[f32::from(n) / 100.0])
                 .with_each(|it| it.commits = f32::from(60 + n))
         };
-        steps(&Vec::from_iter((1..=count).map(owner)))
+        in_words(Plan::new(has_funnels).next_steps(
+            Duration::ZERO,
+            0,
+            &Vec::from_iter((1..=count).map(owner)),
+        ))
     };
-    assert_eq!([pool(4), pool(12)].concat(), ["12 to s11: FewerWrites"]);
+    assert_eq!([pool(4, false), pool(12, false), pool(12, true)].concat(), ["12 to s11: FewerWrites"]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The moves that nobody is waiting for. They are made one at a time, and leave their servers far from full, so that no
 //! relief has to undo them.
 
+use super::escape::is_at_work;
 use super::relief::cost;
 use super::round::{Account, FITS, NOTABLE, Round, UNTIL_MEASURED, cheapest};
 use super::{Demand, Reason, Strain};
@@ -14,6 +15,8 @@ const LEFT_IDLE: f32 = 0.6;
 const MOST_UNDER_WAY: usize = 2;
 /// The seconds that a database stays on a server before it is moved for such a reason.
 const SHORTEST_STAY: u16 = 30;
+/// The same for going back to its cell, if it is at work. It is served as well where it is, and each move stalls its clients.
+const SHORTEST_LOAN: u16 = 600;
 /// The commits a second from which a database is worth a place beside etcd's leader.
 const WRITES_OFTEN: f32 = 100.0;
 /// A machine with no more cores is left to the leader.
@@ -28,7 +31,7 @@ const TRIFLE: f32 = 0.02;
 
 impl Round<'_> {
     /// Orders one such move, if any is due.
-    pub fn tidy(&mut self) {
+    pub fn tidy(&mut self, has_funnels: bool) {
         if self.moves_under_way() >= MOST_UNDER_WAY {
             return;
         }
@@ -36,7 +39,9 @@ impl Round<'_> {
         let all = calm().flat_map(|from| self.settled_on(from, UNTIL_MEASURED).map(move |it| (it, from)));
         let mut all = Vec::from_iter(all.filter(|(it, _)| it.is_in_use || it.assigned.is_some()));
         all.sort_by(|one, other| other.0.commits.total_cmp(&one.0.commits));
-        let writes: f32 = self.pool().map(|at| writes_for(commits_to(self.home, &self.accounts[at]))).sum();
+        // A funnel merges the writes of all owners anyway.
+        let unmerged = self.pool().filter(|_| !has_funnels);
+        let writes: f32 = unmerged.map(|at| writes_for(commits_to(self.home, &self.accounts[at]))).sum();
         let better = |(demand, from)| Some((demand, from, self.better_place(demand, from, writes)?));
         // The quietest make room in a cache, since they need a large machine least.
         let cached =
@@ -96,7 +101,8 @@ impl Round<'_> {
         } else if demand.commits >= WRITES_OFTEN / 2.0 && here.is_beside_leader_of(demand) {
             return None;
         }
-        if place.is_none() && demand.group != self.home {
+        let may_return = demand.stay >= SHORTEST_LOAN || !is_at_work(demand);
+        if place.is_none() && demand.group != self.home && may_return {
             place = best(Reason::BackToCell, &|it| it.server.key.home == demand.group);
         }
         if place.is_none() && writes >= MANY_WRITES && demand.group == self.home {

@@ -117,6 +117,11 @@ impl Etcd {
         Self { room: Some(room), ..self }
     }
 
+    /// Whether it has been told of funnels for its group.
+    pub fn has_funnels(&self) -> bool {
+        self.leader.members().iter().any(|it| it.entrance.is_some())
+    }
+
     /// Each member by itself.
     pub fn members(&self) -> Vec<MemberClient> {
         self.leader.members().iter().map(|channel| MemberClient { channel: channel.clone() }).collect()

@@ -42,6 +42,8 @@ struct Relaying {
     votes: bool,
     core_set: Option<u64>,
     stolen: f32,
+    stolen_now: f32,
+    relay_homes: Vec<u16>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,10 +87,19 @@ impl From<Member> for StoredMember {
         Member { address, load, is_starved, databases, reported, version, report, keyring }: Member,
     ) -> Self {
         let mut report = Arc::unwrap_or_clone(report);
-        let (relayed, &Report { votes, core_set, stolen, .. }) =
-            (std::mem::take(&mut report.relayed), &report);
+        let (relayed, relay_homes) =
+            (std::mem::take(&mut report.relayed), std::mem::take(&mut report.relay_homes));
+        let Report { votes, core_set, stolen, stolen_now, .. } = report;
         let may_relay = core_set.is_some() || !relayed.is_empty();
-        let relaying = Relaying { has_keyring: keyring.is_some(), relayed, votes, core_set, stolen };
+        let relaying = Relaying {
+            has_keyring: keyring.is_some(),
+            relayed,
+            votes,
+            core_set,
+            stolen,
+            stolen_now,
+            relay_homes,
+        };
         Self {
             address,
             load: if is_starved { STARVED_LOAD } else { load },
@@ -129,14 +140,14 @@ impl From<StoredMember> for Member {
         let older = Load { load: if is_starved { 0 } else { load }, is_starved, report: Report::default() };
         let (Load { load, is_starved, mut report }, version) =
             (since_version_5.or(older), version.or(ProtocolVersion::V2));
-        let Relaying { has_keyring, relayed, votes, core_set, stolen } =
+        let Relaying { has_keyring, relayed, votes, core_set, stolen, stolen_now, relay_homes } =
             since_version_7.or(Relaying { has_keyring: true, ..Relaying::default() });
         let keyring = if let (Trailing::Present(keyring), true) = (keyring, has_keyring) {
             Some(keyring)
         } else {
             None
         };
-        report = Report { relayed, votes, core_set, stolen, ..report };
+        report = Report { relayed, votes, core_set, stolen, stolen_now, relay_homes, ..report };
         Self { address, load, is_starved, databases, reported, version, report: report.into(), keyring }
     }
 }
@@ -162,6 +173,8 @@ mod tests {
                     votes: true,
                     core_set: Some(8),
                     stolen: 0.5,
+                    stolen_now: 0.25,
+                    relay_homes: vec![9],
                     ..Report::default()
                 }
                 .into(),
