@@ -122,7 +122,7 @@ impl Plan {
         let of = |it: &Server| {
             Vec::from_iter(it.report.relay_homes.iter().copied().filter(|home| *home != it.key.home))
         };
-        pool.iter().filter(|it| it.must_be_left()).flat_map(of).collect()
+        pool.iter().filter(|it| it.is_kept_waiting()).flat_map(of).collect()
     }
 
     /// What the servers of the pool `home` should do now. Any others among `servers` may be given databases.
