@@ -17,6 +17,9 @@ const UNTIL_REPORTED: Duration = Duration::from_secs(8);
 /// A new standby copies its database, so it is left alone for this long.
 const STANDBY_KEPT_FOR: Duration = Duration::from_secs(60);
 const STANDBYS_IN_A_ROUND: usize = 2;
+/// So many calm seconds make up for a strained one.
+const CALM_FOR_STRAIN: u32 = 10;
+const MOST_REMEMBERED: Duration = Duration::from_secs(20);
 
 /// Why a database moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,8 +93,9 @@ pub struct Plan {
     standbys_kept_until: BTreeMap<DatabaseId, Duration>,
     needs_loan: bool,
     has_funnels: bool,
-    /// Since when each server that is strained has been so.
-    strained_since: BTreeMap<ServerKey, Duration>,
+    /// For how long each server has lately been strained. Spells add up, since one that is a little too slow has many short ones.
+    strained_for: BTreeMap<ServerKey, Duration>,
+    last_round: Option<Duration>,
 }
 
 impl Plan {
@@ -129,13 +133,15 @@ impl Plan {
     pub fn next_steps<'a>(&mut self, now: Duration, home: u16, servers: &'a [Server]) -> Vec<Step<'a>> {
         self.follow_moves(now, servers);
         let mut round = Round::new(home, servers, self.moves.values().map(|(each, _)| *each));
-        let strained =
-            round.accounts.iter().filter(|it| it.strain() > Some(Strain::Calm)).map(|it| it.server.key);
-        self.strained_since =
-            strained.map(|key| (key, *self.strained_since.get(&key).unwrap_or(&now))).collect();
+        let passed = now - self.last_round.replace(now).unwrap_or(now);
         for account in &mut round.accounts {
-            account.strained_for = now - *self.strained_since.get(&account.server.key).unwrap_or(&now);
+            let before = self.strained_for.get(&account.server.key).copied().unwrap_or_default();
+            account.strained_for = match account.strain() > Some(Strain::Calm) {
+                true => (before + passed).min(MOST_REMEMBERED),
+                false => before.saturating_sub(passed / CALM_FOR_STRAIN),
+            };
         }
+        self.strained_for = round.accounts.iter().map(|it| (it.server.key, it.strained_for)).collect();
         let is_relieved = round.relieve_all(self.needs_loan);
         let have_escaped = round.leave_busy_hosts();
         self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved || !have_escaped;

@@ -24,7 +24,6 @@ const ROOMIER: f32 = 1.2;
 /// A server as full as this has no room at all.
 const BRIMFUL: f32 = 0.95;
 /// An owner with relays that has been strained for so long may have a slow machine, and its best relay's is worth one try.
-/// One whose host keeps it waiting does not wait for that.
 const LASTING: Duration = Duration::from_secs(15);
 /// A database that takes less of a machine does not disturb it.
 const NEGLIGIBLE: f32 = 0.002;
@@ -152,7 +151,7 @@ impl<'a> Round<'a> {
             if self.is_relayed(demand) && headroom.cores <= present.cores {
                 // Its relays all do the same work, so the one that spends least has the fastest machine. It is warm, too.
                 let spent = account.server.relaying(demand.id);
-                let is_worth_a_try = (here.strained_for >= LASTING || here.server.is_kept_waiting())
+                let is_worth_a_try = here.strained_for >= LASTING
                     && demand.has_strained.is_none()
                     && spent > 0.0
                     && headroom.cores == present.cores
