@@ -176,6 +176,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [The fleet on 60 and on 500 machines](thousand-machines.md)
 - [Where the time goes on the whole fleet](where-the-time-goes.md)
 - [Rehearsals for the whole fleet](rehearsals.md)
+- [A quick log and a quick machine for the busiest database](quick-log.md)
 
 ## Backups, recovery and regions
 

@@ -86,7 +86,7 @@ impl Planner {
         let mut servers = self.members.servers_heard_within(home, LONGEST_BEAT);
         let mut others =
             BTreeSet::from_iter(fastrand::choose_multiple(Plan::pools_of_guests(&servers), OTHER_POOLS));
-        others.extend(Plan::pools_of_heirs(&servers));
+        others.extend(Plan::pools_of_successors(&servers));
         if plan.needs_loan() {
             let all = self.groups.numbers().into_iter().filter(|number| *number != home.number);
             others.extend(fastrand::choose_multiple(all, OTHER_POOLS));

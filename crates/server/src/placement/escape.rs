@@ -45,7 +45,8 @@ impl<'a> Round<'a> {
         for (demand, from) in all {
             // What the host steals here is part of its demand, and stays behind.
             let growth = (1.0 - self.accounts[from].server.report.stolen).max(0.5);
-            match self.heir_of(demand, from).or_else(|| self.refuge_for(demand, from, growth)) {
+            match self.successor_among_relays(demand, from).or_else(|| self.refuge_for(demand, from, growth))
+            {
                 Some(to) if self.has_budget(from) => self.order(demand, from, to, growth, Reason::BusyHost),
                 Some(_) => {}
                 None => has_room = false,
@@ -64,7 +65,7 @@ impl<'a> Round<'a> {
     }
 
     /// The best of a database's relays. What that spends on it now will be free, and shows how fast its machine is.
-    fn heir_of(&self, demand: &Demand, from: usize) -> Option<usize> {
+    fn successor_among_relays(&self, demand: &Demand, from: usize) -> Option<usize> {
         let offer = |(at, Account { server, load, .. }): (usize, &Account<'_>)| {
             let spent = server.relaying(demand.id);
             let suits = spent > 0.0

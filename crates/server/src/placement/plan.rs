@@ -122,7 +122,7 @@ impl Plan {
     }
 
     /// The other pools with relays that may have to take over from one of these servers.
-    pub fn pools_of_heirs(pool: &[Server]) -> BTreeSet<u16> {
+    pub fn pools_of_successors(pool: &[Server]) -> BTreeSet<u16> {
         let of = |it: &Server| {
             Vec::from_iter(it.report.relay_homes.iter().copied().filter(|home| *home != it.key.home))
         };

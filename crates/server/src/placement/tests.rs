@@ -171,7 +171,7 @@ fn a_very_busy_database_leaves_a_busy_host_soon_after_it_came_and_for_its_best_r
     assert_eq!(with(0.6, 0.1, 300.0), 0, "the spell is over");
 
     let owner = losing(server("a", 1.0, &[0.7]), 0.5, 0.5).with(|it| it.relay_homes = vec![0, 1]);
-    assert_eq!(Plan::pools_of_heirs(std::slice::from_ref(&owner)), [1].into());
+    assert_eq!(Plan::pools_of_successors(std::slice::from_ref(&owner)), [1].into());
     let [robbed, slow, best] = [("robbed", 0.3, 0.3), ("slow", 0.5, 0.05), ("best", 0.4, 0.05)]
         .map(|(name, spent, part)| losing(relay(name, 70, spent), part, part));
     let idle = server("idle", 1.0, &[]);

@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
 use super::batch::{Batch, Fit};
-use super::timetable::{Overlap, Ticket, Timetable};
+use super::timetable::{Overlap, Timetable, Wish};
 use crate::etcd::channel::{CALL_LIMIT, Channel, Failure};
 use crate::etcd::wire::{TxnRequest, TxnResponse};
 use crate::hurry::Haste;
@@ -32,7 +32,7 @@ struct Waiting {
     request: TxnRequest,
     /// The connection that is known to lead to the caller's group.
     connection: u64,
-    ticket: Ticket,
+    wish: Wish,
     clashes: u8,
     reply: oneshot::Sender<Outcome>,
 }
@@ -47,9 +47,9 @@ impl Line {
 
     /// Sends a request once at most, and not at all if this is dropped while it waits.
     pub async fn call(&self, request: TxnRequest, connection: u64, haste: Haste) -> Outcome {
-        let ticket = self.timetable.lock().ticket(haste, Instant::now());
+        let wish = self.timetable.lock().wish(haste, Instant::now());
         let (reply, outcome) = oneshot::channel();
-        _ = self.arrivals.send(Waiting { request, connection, ticket, clashes: 0, reply });
+        _ = self.arrivals.send(Waiting { request, connection, wish, clashes: 0, reply });
         outcome.await.unwrap_or_else(|_| Err(Failure::InDoubt("its funnel has stopped".into())))
     }
 }
@@ -68,7 +68,7 @@ async fn run(
     let (mut waiting, usual) = (VecDeque::<Waiting>::new(), Arc::new(Mutex::new(Duration::ZERO)));
     let mut last_call = None::<JoinHandle<()>>;
     loop {
-        let start_for = |it: &Waiting| timetable.lock().start_for(it.ticket);
+        let start_for = |it: &Waiting| timetable.lock().start_for(it.wish);
         let mut start = waiting.iter().map(start_for).min();
         while start.is_none_or(|start| Instant::now() < start) {
             tokio::select! {
@@ -91,11 +91,7 @@ async fn run(
         if batch.is_empty() {
             continue;
         }
-        timetable.lock().began(
-            batch.iter().filter(|it| it.ticket.due <= began).count(),
-            *usual.lock(),
-            began,
-        );
+        timetable.lock().began(batch.iter().filter(|it| it.wish.due <= began).count(), *usual.lock(), began);
         let (call, usual) = (send(member.clone(), batch), usual.clone());
         last_call = Some(tokio::spawn(async move {
             call.await;

@@ -31,9 +31,9 @@ pub enum Overlap {
     Half,
 }
 
-/// One request's claim to a call.
+/// When one request would like its call.
 #[derive(Clone, Copy)]
-pub struct Ticket {
+pub struct Wish {
     /// When it starts one, if no other has.
     pub due: Instant,
     pub is_pressing: bool,
@@ -61,7 +61,7 @@ impl Timetable {
     }
 
     /// For a request that has just come.
-    pub fn ticket(&mut self, haste: Haste, now: Instant) -> Ticket {
+    pub fn wish(&mut self, haste: Haste, now: Instant) -> Wish {
         let due = match haste {
             Haste::Unhurried => now + hurry::LONGEST_WAIT,
             Haste::Usual => now.max(self.pressing_expected_until),
@@ -70,12 +70,12 @@ impl Timetable {
                 now
             }
         };
-        Ticket { due, is_pressing: haste == Haste::Pressing }
+        Wish { due, is_pressing: haste == Haste::Pressing }
     }
 
     /// When a request starts a call, as things stand.
-    pub fn start_for(&self, ticket: Ticket) -> Instant {
-        ticket.due.max(if ticket.is_pressing { self.free_for_pressing } else { self.free })
+    pub fn start_for(&self, wish: Wish) -> Instant {
+        wish.due.max(if wish.is_pressing { self.free_for_pressing } else { self.free })
     }
 
     /// A call has begun, with so many requests that were `due`. Calls have lately taken `usual`.
@@ -112,7 +112,7 @@ mod tests {
         for ms in 0..100 {
             let now = start + Duration::from_millis(ms);
             let new = requests.clone().into_iter().filter(|(at, _)| *at == ms);
-            waiting.extend(new.map(|(_, haste)| timetable.ticket(haste, now)));
+            waiting.extend(new.map(|(_, haste)| timetable.wish(haste, now)));
             if waiting.iter().any(|it| timetable.start_for(*it) <= now) {
                 timetable.began(std::mem::take(&mut waiting).len(), USUAL, now);
                 calls.push(ms);
