@@ -424,6 +424,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [An outcome was called unknown while the commit could still be saved](refused-question-leaves-commit-alive.md)
 - [A paused server carries out an `undrop` that another has refused (since closed)](refused-undrop-is-carried-out.md)
 - [A rehearsal's fork was in another scope](rehearsal-in-another-scope.md)
+- [A fork of a database that a relay had just taken over failed `verify` for good](relay-takes-over-without-digests.md)
 - [`recover --from --release` deleted a fork that it had passed over](release-destroys-unrecovered-fork.md)
 - [An admin could release a held database that was lost](release-ends-hold.md)
 - [After two disasters, `recover` fails for a database that is not missing (open)](release-fails-for-ever.md)

@@ -372,6 +372,7 @@ impl Archive {
             folder = self.checkpoints_to_go_on_from(id, epoch, label).await?;
         }
         let origins = crate::origins::find(self, &*store, &versions.manifest(), label.as_ref()).await;
+        versions.forget_folded_unless_proved();
         let state = versions.state.read();
         let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));
 

@@ -328,6 +328,18 @@ impl Follower {
 }
 
 impl Versions {
+    /// For a takeover. Folded commits linger in a relay's memtable even if it has not hashed them, and no prover goes back to
+    /// them. There they would hide the digests that their layers have.
+    pub(crate) fn forget_folded_unless_proved(&self) {
+        let mut state = self.state.write();
+        let folded = state.manifest.folded.version;
+        if state.memtable.commits(Version(0), folded).any(|each| each.proof.get().is_none()) {
+            let forgotten = state.memtable.drain_through(folded);
+            self.publish(&state);
+            tokio::spawn(offload(move || drop(forgotten)));
+        }
+    }
+
     /// Gives commits their proofs, and returns the last digest.
     fn link(&self, mut digest: Digest, commits: &[(Commit, Author)], contents: Vec<Digest>) -> Digest {
         let link = |((commit, author), content): (&(Commit, Author), Digest)| {

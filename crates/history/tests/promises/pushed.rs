@@ -126,3 +126,24 @@ async fn pages_that_come_in_bulk_after_a_preload_are_preloaded_too() {
         assert!(versions.cached(PageNo(2), db.head().version).is_none());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_takes_over_has_the_digests_of_commits_that_were_folded_before_it_hashed_them() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(4).await;
+    let mut relay = Relay::attach(&world, &mut db).await;
+    db.edit([1]).await;
+    db.history.fold().await.unwrap();
+    relay.push(&mut db).await;
+    let folded = db.head().version;
+    let digest = db.history.versions().summary(folded).await.unwrap().digest().unwrap();
+    db.history = relay.server.take_over_from(relay.follower, None).await.unwrap();
+
+    let mut fork = db.fork(folded, 2, world.server()).await;
+    fork.edit([2]).await;
+    fork.history.proofs().prove(folded.next()).await.unwrap();
+    let next = fork.history.versions().summary(folded.next()).await.unwrap();
+    assert_eq!(next.proof.unwrap().previous, digest, "the fork goes on with the chain");
+    assert_eq!(db.history.versions().summary(folded).await.unwrap().digest(), Some(digest));
+}
