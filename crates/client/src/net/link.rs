@@ -419,7 +419,7 @@ impl Link {
         self.broken.store(true, Ordering::Relaxed);
         self.wire.close();
         let mut state = lock(&self.state);
-        state.failure.get_or_insert_with(|| format!("lost the connection to {}: {reason}", self.address));
+        state.failure.get_or_insert_with(|| format!("the connection to {} broke: {reason}", self.address));
         state.calls.values_mut().filter_map(|slot| slot.sleeper.take()).for_each(|thread| thread.unpark());
     }
 

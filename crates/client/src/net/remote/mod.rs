@@ -507,7 +507,7 @@ mod tests {
             loop {
                 match remote.wait(&mut call, Duration::from_millis(10)) {
                     None => remote.notice_hang_up(),
-                    Some(Outcome::Lost(why)) => return assert!(why.contains("lost the connection"), "{why}"),
+                    Some(Outcome::Lost(why)) => return assert!(why.contains(" broke: "), "{why}"),
                     Some(_) => panic!("the owner has not answered"),
                 }
             }
