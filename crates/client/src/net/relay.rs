@@ -21,8 +21,11 @@ const TO_PREPARE: Duration = Duration::from_secs(2);
 const RESTS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
 /// Failures are forgotten after so long without one.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(10);
-/// One that lacks an owner is asked again after this part of the time that it has done so, and no sooner than the duration.
-const ASKS_WHILE_DETACHED: (u32, Duration) = (10, Duration::from_millis(10));
+/// One that lacks an owner is asked again once it has done so for as long again, within these bounds. A planned move is over by
+/// the second. In a failover all processes ask, and one of the relays needs its time to take over.
+const ASKS_WHILE_DETACHED: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(60)];
+/// Later it is asked after this part of that time.
+const LATER_ASKS: u32 = 10;
 
 pub struct Relay {
     pub listed: ListedRelay,
@@ -92,10 +95,13 @@ impl Relay {
         is_due
     }
 
-    pub fn end_preparing(&self, condition: Condition) {
+    /// Returns how long it is to rest.
+    pub fn end_preparing(&self, condition: Condition) -> Duration {
         let mut state = lock(&self.state);
         state.is_being_prepared = false;
-        state.enter(condition, Instant::now());
+        let now = Instant::now();
+        state.enter(condition, now);
+        state.rests_until - now
     }
 
     /// Makes one try at making it ready.
@@ -142,8 +148,8 @@ impl State {
         let (condition, rest) = match (self.condition, condition) {
             (_, Condition::New | Condition::Well) => (condition, Duration::ZERO),
             (Condition::Detached(since), Condition::Detached(_)) => {
-                let (parts, least) = ASKS_WHILE_DETACHED;
-                (self.condition, ((now - since) / parts).clamp(least, RESTS[1]))
+                let early = (now - since).clamp(ASKS_WHILE_DETACHED[0], ASKS_WHILE_DETACHED[1]);
+                (self.condition, ((now - since) / LATER_ASKS).clamp(early, RESTS[1]))
             }
             (_, Condition::Detached(_)) => (condition, Duration::ZERO),
             (_, Condition::Slow | Condition::Down) => {

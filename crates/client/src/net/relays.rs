@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::task::Poll;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use foldhash::quality::FixedState;
@@ -17,12 +18,11 @@ use super::lineage::Proof;
 use super::link::Link;
 use super::relay::{Condition, Relay};
 use super::repeats::Repeats;
-use super::{Lineage, Network, background};
+use super::{Lineage, Network, SLICE, background};
 use crate::lock;
 
 /// While its relays look for a new owner, a process waits up to this long for them, which outlasts any lease. Then it looks itself.
 const TO_FAIL_OVER: Duration = Duration::from_millis(2500);
-const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A list that no server has repeated for so long is out of date.
 const LIST_LASTS: Duration = RelayList::REPEATED_EVERY.saturating_mul(3);
 /// A connection changes to the second relay if that has so many fewer of the process's requests under way.
@@ -171,9 +171,7 @@ impl Relays {
 
     /// Waits a moment for a relay to become ready.
     pub fn await_news(&self) {
-        drop(
-            self.prepared.wait_timeout(lock(&self.state), LOOK_EVERY).unwrap_or_else(PoisonError::into_inner),
-        );
+        drop(self.prepared.wait_timeout(lock(&self.state), SLICE).unwrap_or_else(PoisonError::into_inner));
     }
 
     fn start_preparing(self: &Arc<Self>, network: &Arc<Network>, relay: &Arc<Relay>) {
@@ -181,19 +179,30 @@ impl Relays {
             return;
         }
         let (this, network, own) = (self.clone(), network.clone(), relay.clone());
-        let prepare = move || {
-            let condition = own.prepare(&network, &this.lineage);
-            let mut state = lock(&this.state);
-            this.put_owner_last(&mut state.ranked);
-            own.end_preparing(condition);
-            if condition == Condition::Down && state.heard.is_some_and(|(_, at)| at.elapsed() > LIST_LASTS) {
-                state.ranked.retain(|it| !Arc::ptr_eq(it, &own));
-                this.has_any.store(!state.ranked.is_empty(), Relaxed);
-            }
-            this.prepared.notify_all();
-        };
-        if background::spawn(prepare).is_err() {
+        if background::spawn(move || this.prepare(&network, &own)).is_err() {
             relay.end_preparing(Condition::Down);
+        }
+    }
+
+    /// Goes on for as long as the relay's new owner is waited for, and wakes nobody until then.
+    fn prepare(&self, network: &Network, relay: &Arc<Relay>) {
+        loop {
+            let condition = relay.prepare(network, &self.lineage);
+            let mut state = lock(&self.state);
+            self.put_owner_last(&mut state.ranked);
+            let rest = relay.end_preparing(condition);
+            if condition == Condition::Down && state.heard.is_some_and(|(_, at)| at.elapsed() > LIST_LASTS) {
+                state.ranked.retain(|it| !Arc::ptr_eq(it, relay));
+                self.has_any.store(!state.ranked.is_empty(), Relaxed);
+            }
+            drop(state);
+            if !awaits_owner(relay.condition()) {
+                return self.prepared.notify_all();
+            }
+            thread::sleep(rest);
+            if !relay.begin_preparing() {
+                return;
+            }
         }
     }
 }
