@@ -22,7 +22,7 @@ use super::continuity::Compared;
 use crate::access::authorization::{Authorization, Requester, Security, allow};
 use crate::access::caller::{Caller, PeerId};
 use crate::access::chores::{Kind, LineId};
-use crate::access::overload::{AdmissionQueue, Arrival, DatabaseQuota, Novice};
+use crate::access::overload::{AdmissionQueue, Arrival, DatabaseQuota};
 use crate::access::sight::Bound;
 use crate::access::throttle::{give_way, measure};
 use crate::naming::counts::Counting::{self, Given, Uncounted};
@@ -70,7 +70,6 @@ pub struct ClientSession {
     pub authorization: Authorization,
     peer: Arc<dyn Peer>,
     admission_queue: Arc<AdmissionQueue>,
-    novice: Novice,
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
     owner_entries: Arc<Mutex<OwnerEntries>>,
     /// The databases that it uses through a relay here.
@@ -103,7 +102,6 @@ impl ClientSession {
             node,
             peer,
             admission_queue,
-            novice: Novice::since(Instant::now()),
             owner_entries: Arc::default(),
             relayed: Arc::default(),
             compared: Arc::default(),
@@ -244,11 +242,7 @@ impl ClientSession {
             }
         }
         let arrival = Arrival { handler, share, caller, limits, step, work: profile.work, reply };
-        if profile.begins {
-            self.admission_queue.enter(arrival, self.novice.note_begin(Instant::now))
-        } else {
-            arrival.proceed()
-        }
+        if profile.begins { self.admission_queue.enter(arrival) } else { arrival.proceed() }
     }
 
     /// For a client that has been admitted to a database.

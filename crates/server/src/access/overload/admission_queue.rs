@@ -36,13 +36,13 @@ pub struct AdmissionQueue {
 
 impl AdmissionQueue {
     /// Begins a transaction now, or has it wait.
-    pub fn enter(&self, arrival: Arrival, is_from_novice: bool) {
+    pub fn enter(&self, arrival: Arrival) {
         let applicant = Applicant {
             database: arrival.handler.served().listing.id,
             caller: arrival.caller,
             writes: matches!(arrival.step, Step::Turn(_)),
             withdraws: arrival.reply.version >= ProtocolVersion::V7,
-            is_new: is_from_novice || is_first(&arrival.step),
+            is_new: is_first(&arrival.step),
         };
         let mut lines = self.lines.lock();
         if !lines.has_like(&applicant)

@@ -20,8 +20,7 @@ const PLACE_IS_KEPT: Duration = Duration::from_secs(2);
 /// Once so many wait, new processes get a line of their own. Their caches are cold, and thousands can come at once.
 const CROWD: usize = 256;
 const NEWCOMERS: usize = 4;
-/// That line gets one place in this many, even if nobody wants the rest. Each newcomer goes on to ask for many pages, and every
-/// step of an older client waits for a whole round of those.
+/// That line gets one place in this many, while others want the rest.
 const NEWCOMERS_SHARE: usize = 8;
 
 /// Who waits.
@@ -33,7 +32,7 @@ pub struct Applicant {
     pub writes: bool,
     /// Whether its process, once it knows of an overload, withdraws a reader that has run out of time.
     pub withdraws: bool,
-    /// Whether its process has only just come.
+    /// Whether this is its process's first transaction.
     pub is_new: bool,
 }
 
@@ -108,7 +107,8 @@ impl<T> Lines<T> {
     pub fn take(&mut self, most: usize, has_room: impl Fn(&T) -> bool) -> Vec<T> {
         let mut taken = Vec::new();
         self.take_in_turns([0, 1, 2, 3].into(), most - most / NEWCOMERS_SHARE, &has_room, &mut taken);
-        self.take_in_turns([NEWCOMERS].into(), taken.len() + most / NEWCOMERS_SHARE, &has_room, &mut taken);
+        let with_newcomers = if taken.is_empty() { most } else { taken.len() + most / NEWCOMERS_SHARE };
+        self.take_in_turns([NEWCOMERS].into(), with_newcomers, &has_room, &mut taken);
         self.take_in_turns([0, 1, 2, 3].into(), most, &has_room, &mut taken);
         taken
     }
@@ -244,7 +244,7 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_of_new_processes_gets_a_small_share_of_each_round() {
+    fn a_crowd_of_new_processes_gets_a_small_share_and_all_that_is_left() {
         let (now, mut lines) = (Instant::now(), Lines::default());
         for process in 0..5000 {
             lines.push(Applicant { is_new: true, ..applicant(1, process, 0) }, now, "new");
@@ -257,7 +257,7 @@ mod tests {
             let taken = lines.take(16, |_| true);
             ["old", "new"].map(|kind| taken.iter().filter(|it| **it == kind).count())
         };
-        assert_eq!([round(), round(), round()], [[14, 2], [6, 2], [0, 2]]);
+        assert_eq!([round(), round(), round()], [[14, 2], [6, 2], [0, 16]]);
     }
 
     #[test]

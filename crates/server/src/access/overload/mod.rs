@@ -9,7 +9,6 @@
 mod absence;
 mod admission_queue;
 mod lines;
-mod novice;
 mod quota;
 
 use std::sync::Arc;
@@ -18,7 +17,6 @@ use std::time::Duration;
 use pagefold_protocol::{Crowding, Refusal};
 
 pub use self::admission_queue::AdmissionQueue;
-pub use self::novice::Novice;
 pub use self::quota::{Backlog, DatabaseQuota, Size, Work, WorkPermit};
 use crate::access::caller::Caller;
 use crate::access::limits::Limits;
