@@ -110,33 +110,6 @@ pub async fn run(
     ready(&format!("{}://{}", if identity.is_some() { "https" } else { "http" }, listener.local_addr()?))?;
 
     tokio::spawn(service.clone().enforce_times());
-    if std::env::var("TRY_WAY").is_ok_and(|it| it == "socket") {
-        struct One(Option<tokio::net::TcpStream>);
-        impl axum::serve::Listener for One {
-            type Io = tokio::net::TcpStream;
-            type Addr = ();
-            async fn accept(&mut self) -> (Self::Io, ()) {
-                match self.0.take() {
-                    Some(socket) => (socket, ()),
-                    None => std::future::pending().await,
-                }
-            }
-            fn local_addr(&self) -> std::io::Result<()> {
-                Ok(())
-            }
-        }
-        tokio::spawn(async move {
-            while let Ok((socket, _)) = listener.accept().await {
-                let (socket, routes) = (socket.into_std().unwrap(), routes.clone());
-                std::thread::spawn(move || {
-                    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-                    runtime.block_on(async { axum::serve(One(tokio::net::TcpStream::from_std(socket).ok()), routes).await })
-                });
-            }
-        });
-        stop.await;
-        return Ok(());
-    }
     let stop = stop.shared();
     let served = serve(Visitors::up_to(MOST_SOCKETS, listener), identity, routes, stop.clone());
     tokio::select! {

@@ -81,21 +81,15 @@ impl Service {
             None => Start::New(self.streams.place_for(&caller).await?),
         };
         let deadline = Instant::now() + self.request_time;
-        let work = move || {
+        let answer = spawn_blocking(move || {
             let Served { stream, room, replies } = match start {
                 Start::Old(stream) => self.serve(*stream, &requests, deadline),
                 Start::New(place) => self.serve_new(caller, address, place, &requests, deadline)?,
             };
             drop((requests, charge));
             Ok(room.into_answer(form, self.streams.put(stream).as_deref(), &replies))
-        };
-        static WAY: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRY_WAY").unwrap_or_default());
-        match &**WAY {
-            "socket" => return work(),
-            "place" => return tokio::task::block_in_place(work),
-            _ => {}
-        }
-        spawn_blocking(work).await.map_err(|_| Failure::unknown(PANICKED))?
+        });
+        answer.await.map_err(|_| Failure::unknown(PANICKED))?
     }
 
     fn serve_new(

@@ -35,12 +35,11 @@ pub struct Wire {
     socket: Socket,
     session: Option<Mutex<Box<Session>>>,
     writing: Mutex<()>,
-    outbox: Mutex<Option<(Vec<u8>, Departure)>>,
 }
 
 impl Wire {
     pub fn new(socket: Socket, session: Option<Box<Session>>) -> Self {
-        Self { socket, session: session.map(Mutex::new), writing: Mutex::new(()), outbox: Mutex::new(None) }
+        Self { socket, session: session.map(Mutex::new), writing: Mutex::new(()) }
     }
 
     /// Call it only once the server has answered. If the URL says no TLS by mistake, that keeps the token from being exposed.
@@ -60,31 +59,6 @@ impl Wire {
         departure: Departure,
         is_replaced: &dyn Fn() -> bool,
     ) -> io::Result<()> {
-        static COMBINES: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TRY_COMBINE").is_some());
-        if !*COMBINES {
-            return self.write_alone(bytes, departure, is_replaced);
-        }
-        match &mut *lock(&self.outbox) {
-            Some((waiting, leaves)) => {
-                waiting.extend(bytes);
-                if departure == Departure::Now {
-                    *leaves = departure;
-                }
-                return Ok(());
-            }
-            none => *none = Some((Vec::new(), Departure::WithNext)),
-        }
-        self.write_alone(bytes, departure, is_replaced)?;
-        loop {
-            let mut outbox = lock(&self.outbox);
-            let Some((bytes, departure)) = outbox.take().filter(|it| !it.0.is_empty()) else { return Ok(()) };
-            *outbox = Some((Vec::new(), Departure::WithNext));
-            drop(outbox);
-            self.write_alone(&bytes, departure, is_replaced)?;
-        }
-    }
-
-    fn write_alone(&self, bytes: &[u8], departure: Departure, is_replaced: &dyn Fn() -> bool) -> io::Result<()> {
         let _writing = lock(&self.writing);
         let ciphertext = self.session.as_ref().map(|session| lock(session).encrypt(bytes)).transpose()?;
         let (mut left, mut stalled) = (ciphertext.as_deref().unwrap_or(bytes), Duration::ZERO);
