@@ -33,6 +33,7 @@ mod neighbours;
 mod network;
 mod offer;
 mod outage;
+mod outbox;
 mod pace;
 mod pins;
 mod pool;

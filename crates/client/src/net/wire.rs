@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 
+use super::outbox::Outbox;
 use super::socket::Socket;
 use crate::lock;
 
@@ -35,11 +36,12 @@ pub struct Wire {
     socket: Socket,
     session: Option<Mutex<Box<Session>>>,
     writing: Mutex<()>,
+    outbox: Mutex<Outbox>,
 }
 
 impl Wire {
     pub fn new(socket: Socket, session: Option<Box<Session>>) -> Self {
-        Self { socket, session: session.map(Mutex::new), writing: Mutex::new(()) }
+        Self { socket, session: session.map(Mutex::new), writing: Mutex::new(()), outbox: Mutex::default() }
     }
 
     /// Call it only once the server has answered. If the URL says no TLS by mistake, that keeps the token from being exposed.
@@ -53,13 +55,33 @@ impl Wire {
     }
 
     /// Whenever the server takes no bytes for a while, this asks `is_replaced`, which must not wait for anything.
+    ///
+    /// Bytes may be left to a thread that is writing. They still go before those of any later call, and that thread gets the error.
     pub fn write(
         &self,
         bytes: &[u8],
         departure: Departure,
         is_replaced: &dyn Fn() -> bool,
     ) -> io::Result<()> {
+        if lock(&self.outbox).leave(bytes, departure) {
+            return Ok(());
+        }
         let _writing = lock(&self.writing);
+        lock(&self.outbox).open_behind(bytes);
+        let mut result = self.write_all(bytes, departure, is_replaced);
+        let next = || lock(&self.outbox).take();
+        while let Some((bytes, departure)) = next() {
+            result = result.and_then(|()| self.write_all(&bytes, departure, is_replaced));
+        }
+        result
+    }
+
+    fn write_all(
+        &self,
+        bytes: &[u8],
+        departure: Departure,
+        is_replaced: &dyn Fn() -> bool,
+    ) -> io::Result<()> {
         let ciphertext = self.session.as_ref().map(|session| lock(session).encrypt(bytes)).transpose()?;
         let (mut left, mut stalled) = (ciphertext.as_deref().unwrap_or(bytes), Duration::ZERO);
         while !left.is_empty() {
@@ -171,5 +193,33 @@ mod tests {
         server.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         server.read_exact(&mut received).unwrap();
         assert_eq!(received, [1, 2, 3]);
+    }
+
+    #[test]
+    fn the_writes_of_many_threads_all_arrive_whole_and_each_threads_in_order() {
+        const THREADS: u8 = 8;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (wire, (mut server, _)) =
+            (&Wire::new(Socket::new(socket).unwrap(), None), listener.accept().unwrap());
+        let message = |thread, number: u8| [thread, number].repeat(if number % 50 == 7 { 40_000 } else { 9 });
+        server.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        std::thread::scope(|scope| {
+            for thread in 0..THREADS {
+                let write = move |number| wire.write(&message(thread, number), Departure::Now, &|| false);
+                scope.spawn(move || (0..u8::MAX).try_for_each(write).unwrap());
+            }
+            let mut next = [0; THREADS as usize];
+            while next != [u8::MAX; THREADS as usize] {
+                let mut thread = [0];
+                server.read_exact(&mut thread).unwrap();
+                let number = &mut next[usize::from(thread[0])];
+                let expected = message(thread[0], *number);
+                let mut rest = vec![0; expected.len() - 1];
+                server.read_exact(&mut rest).unwrap();
+                assert!(rest == expected[1..]);
+                *number += 1;
+            }
+        });
     }
 }
