@@ -243,3 +243,4 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [The old reproductions and other people's programs, on 0.2.0](reproductions-on-0.2.0.md)
 - [Old data, the packages and the manual, tried as a user would](old-data-and-packages.md)
 - [Relays, the commit's way and large databases: what the whole suite and the trials found](after-the-redesigns.md)
+- [Large databases and the gateway, tried in pairs](trials-in-pairs.md)

@@ -22,6 +22,9 @@ So the searches are now bounded beforehand. `instr`, `replace`, `unhex` and the 
 to the byte. That costs 0.75 µs a call in a debug build, and the extension sees an application's function in them. `LIKE` and `GLOB` get SQLite's own limit on a pattern. `ltrim` took 3.3 ns and `LIKE` 1.1 ns for each unit of
 the product, which makes 14 and 18 s at the limits. **This cures accidents, and not ill will:** SQLite looks for an interruption only between rows, so thousands of slow calls in one row still run on, as does `json_patch`.
 
+Now a statement that has ignored its interruption for half a second gets no more memory, and its limit on a pattern falls to 0, since `LIKE` takes none. Either fails its next call, and `json_patch` is bounded like the searches.
+Replacing `LIKE` would have cost it its indexes. What still runs on is one call, and a row of calls that need neither, such as thousands of `length()` of one huge text.
+
 ## Never a false "nothing was saved"
 
 - The extension counts each thread's commits that are or may be saved. A statement that fails after such a one is called unknown whatever its code, and a batch is repeated only if there was none.
@@ -42,6 +45,8 @@ PyPI's `libsql-client` and `django-libsql-backend` speak only version 1 over HTT
 ## Wrong at first
 
 - A spare connection outlived a drop by the command, and told the name's new database's first caller that there was none. A first request that meets that, and has saved nothing, now starts again on a new connection.
+- **An unknown outcome was not final.** Ten seconds past its time a caller was told so, while its SQL ran on. It looked, found nothing, and the row was saved 9 s later. A commit hook could have barred that,
+  but not a commit that was already waiting for the cluster. So that answer is gone, and the caller waits for the SQL to end (`slow_row_is_saved_after_its_answer`).
 - A request of 20 MB got a broken pipe and not its refusal. The rest of a refused body is now read and thrown away.
 
 ## Checks
@@ -63,9 +68,9 @@ work kept at a load of 80 to 150. So its rates, of 5,200 to 7,300 a second, say 
 | one caller's median, direct and through the gateway | 98 and 466 µs; 73 and 239 µs; 102 and 465 µs |
 | the gateway's CPU for a read, with 64 callers | 277, 278 and 223 µs |
 
-Half of that is the kernel's, mostly to switch threads: a request goes from a reactor to a thread that may wait, and back. No function of ours has 1%. A thread for each socket would save two switches, and is untried.
+Half of that is the kernel's, mostly to switch threads: a request goes from a reactor to a thread that may wait, and back. No function of ours has 1%.
 
-**On 32 idle cores it made 17,425 a second, and so misses the 20,000.** It adds 341 µs to the median, which meets the other aim. That is one run at 98fb0a7e, of 5 s for each row, again without LTO or TLS.
+**On 32 idle cores it made 17,425 a second, and so missed the 20,000.** It adds 341 µs to the median, which meets the other aim. That is one run at 98fb0a7e, of 5 s for each row, again without LTO or TLS.
 
 | callers | reads a second | median, µs | p99, µs | the gateway's CPU for a read, µs |
 | --- | --: | --: | --: | --: |
@@ -74,4 +79,26 @@ Half of that is the kernel's, mostly to switch threads: a request goes from a re
 | 16 | 16,223 | 901 | 2,298 | 334 |
 | 64 | 17,425 | 3,558 | 15,465 | 334 |
 
-The gateway then used 5.8 of its eight cores, so it was wrong to reckon the rate from the CPU time. What held it there is not known.
+The gateway then used 5.8 of its eight cores, so it was wrong to reckon the rate from the CPU time.
+
+### What held it there
+
+A profile on the busy machine showed only switches of threads, four for a read. The first guess was the hop to a thread that may wait. So each guess got a switch, and one run of 3 s with 64 callers on 32 idle cores, without LTO or TLS.
+The commit "Try three ways to spare the gateway's threads, behind switches" has them. A second token gives a second link, with no change of code.
+
+| | reads a second | the gateway's CPU for a read, µs | a lone caller's median, µs |
+| --- | --: | --: | --: |
+| as it was | 14,895 | 355 | 562 |
+| two reactors, and not eight | 16,395 | 285 | 566 |
+| `block_in_place` | 16,516 | 338 | 458 |
+| a thread for each socket, which runs the SQL itself | 15,737 | 297 | 349 |
+| two links | 22,456 | 289 | 548 |
+| **the thread that writes to the link takes others' requests along** | 22,616 | 281 | 520 |
+| that, and two reactors | 19,252 | 263 | 564 |
+| that, and a thread for each socket | 30,444 | 217 | 469 |
+| two links, and a thread for each socket | 33,347 | 215 | 460 |
+
+The ceiling was the client's lock on writing to its one socket. A write to loopback does the receiver's work too, and then the next writer has to be woken. So the bold row is in the client, for every process with many threads
+(`client/net/outbox.rs`). There a writer comes back 16 times at most, and takes nothing along behind a large request, which the trial did not bound. It costs a notice that is left just as its process exits.
+
+A thread for each socket would add a third. It was left, since each of 8,192 idle strangers would then hold a thread and a reactor, and the aim does not need it.
