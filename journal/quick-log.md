@@ -17,6 +17,19 @@ A write waited twice for nothing of its own: half a write for the one before it,
 | Have the other servers write less often. | On paper a period of 30 ms saves a quarter of their calls and hardly any keys, and adds 10 ms to each of their commits. |
 | Have the cell shed its other databases. | A database's id names its group. |
 
+One real cell of 16 machines offered 5,900 a second to the busiest database and 4,100 to 219 others. These are single runs, and the later builds also had changes to locks and ids, so **this change's own gain is not known.**
+
+| mean ms: the wait for the write before; the write | the busiest's owner | two other servers | served of 5,900 |
+| --- | --- | --- | --- |
+| before | 7.0; 19.4 | 14; 20 | 5,938 |
+| with the quick log | 5.3; 16.6 | 13; 20 | 4,333 |
+| a later run | 5.5; 17.4 | 14; 22 | 4,385 |
+| with loose ids, and machines 73% busy | 9.7; 24.4 | 18; 27 | 5,079 |
+| with further changes to ids | 5.4; 14.5 | 13; 18, at one of them | 5,772 |
+
+So the busiest's commits spent 20 to 23 ms in the log in place of 26, except on the busier machines, and the others' about as long as before. That is far from the 10 ms that we wanted. Those runs served less because commits waited
+38 ms and more for earlier ids. No run had that build without the quick log, so it is not proved to have had no part in that. `scripts/bench-cell` was not timed, since the machine had a load of hundreds.
+
 ## The owner and its relays
 
 One cell of real machines, with the code as it was, showed the relays coming too late. In a ramp the busiest database had two after 8 s, was behind from 17 s, and had four after 18 s and eight after 28.
@@ -26,6 +39,9 @@ One cell of real machines, with the code as it was, showed the relays coming too
   A move that was given up for a cold server also began the database's stay of 45 s again. A very busy one now needs 20.
 - **An owner reports that it has relays.** Its planner used to learn that from the relays' reports, which may all be in other cells.
 - Its other databases leave from 0.2% of the machine, and not from 1%, which most never reached.
+
+In the later runs on that cell the busiest database inherited its relays, and ended with 9 to 12, where the first run had eight. It was behind, and its relays also owned some 20 databases each.
+No real owner was seen to hand over to a relay.
 
 ## Fewer moves
 
