@@ -73,7 +73,26 @@ Stored directories are unchanged, so a miss still decodes 2,048 entries.
 ## The run at full size
 
 `scripts/bench-large` makes the database with SQL, since the workload's own loader inserts row by row. Its pages are therefore fuller, and in better order, than use would leave them.
-It has passed at 80 and 160 MB, with Ceph and two relays. There the oldest version moved on by itself, but the expired history was too little to be rewritten. It has not been run at 20 GB.
+
+It ran once at **21.2 GB**, on d4e1351d without a profile: `scripts/bench-large --mb 25000 --window 90 --windows 3`, with Ceph, two relays and `AUTOINCREMENT`. The machine had 32 cores, 128 GiB and 76 GB of free disk, and no delay was added.
+The disk held only Ceph and etcd. The source file was in `tmpfs`, as were the servers' disk caches, which had 20 GB each and began the traffic empty.
+
+| step | s | |
+| --- | --- | --- |
+| generate | 469 | |
+| import | 186 | 8.8 GB of packs, and as much on each of three OSDs |
+| run | 305 | 238,783 commits. Eight batch jobs changed 1.19 million scattered rows, with no busy error. The packs grew by 0.32 GB. |
+| check | 218 | `verify` passed, and so did an export's `quick_check`, indexes, rules and count of bookings. Each OSD grew to 12.1 GB meanwhile. |
+
+**No answer was wrong.** The reader of the first snapshot made 4,996 comparisons, and the reader of the past 858. There was no I/O error and no unknown outcome. The oldest version began to move by itself once the window had passed, beside the old reader.
+
+**But it did not carry the load.** It served 3,685 of the 5,900 a second, with 1.1% of aborts, and ended two minutes behind. Of 14 seconds that we looked at, nothing ended in two. We have not found why, and the machine was two thirds busy.
+A transaction cost the three servers 3,002 µs, Ceph 740 and etcd 392. That includes the batches, and filling three caches from Ceph. Each server took 3.0 GB of memory, with a `--cache` of 1 GiB.
+
+It is also less than was meant. The batches made 3% of the changes that 30 days would bring, though they never paused, and the stored size never fell during the traffic. `verify` showed no digest for the last version, and we did not look whether one came later.
+
+`integrity_check` and the workload's rules use one core, for which we estimated half an hour. The script now divides the same comparisons among all cores, on an export. It noticed a missing index entry, a wrong slot and a missing payment that were planted in a small file.
+Unlike `integrity_check`, it does not look for duplicates in a unique index.
 
 ## An independent check
 

@@ -30,3 +30,20 @@ on the extension. The command has six times as much code. So `scripts/rustc` add
 
 `scripts/build-optimized` trains a profile on eight scenarios other than the booking workload, and `scripts/package` ships its programs. No profile is kept in the
 repository, since it would be out of date with the next change. LLVM's continuous mode would have spared the workers from exiting in good order, but its files could not be merged.
+
+## A profile that was ignored
+
+`fleet`'s server side was [1.14 of aebd363's](notices-and-new-processes.md#where-it-stands) when both were built by their own `scripts/build-optimized`. We suspected relays, the file of the present and writes by rows. Plain builds on new clusters showed next to nothing of it:
+
+| `fleet`, one run for each figure | the servers' µs | etcd's | the reactors' switches for a transaction |
+| --- | --- | --- | --- |
+| aebd363 | 396; 389; 392 | 156; 158; 139 | 1.6; 1.8; 1.1 |
+| d4e1351d | 383; 415; 406 | 162; 170; 151 | 1.6; 1.5; 0.9 |
+| with `PAGEFOLD_RELAYS=0` | 423; 386 | 177; 156 | 1.1; 1.7 |
+| with `PAGEFOLD_DISK_CACHE=0` | 412 | 161 | 1.7 |
+
+The two scripts differed. Since 10769674 only the second build had line tables. Cargo hashes that setting into the name of every Rust function, as a program of two functions confirmed, and LLVM says nothing of a function that the profile lacks.
+So the packages, and that series, had been built without the profile's help. Both builds now have the same settings. Nothing tests that, since a test would take two release builds.
+
+That may not be all. A later series without link-time optimization kept both clusters up, on a host that withheld 450 s of processor time in 182 s. The servers took 511, 441 and 371 µs for aebd363's 474, 370 and 329, and etcd 206, 177 and 154 for 163, 111 and 129.
+A profile of the servers was as flat as before, so no code was changed. [benchmark-runs.md](benchmark-runs.md) has the figures with a profile that applies.
