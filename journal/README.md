@@ -148,6 +148,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Servers that hang](hung-servers.md)
 - [Waiting costs nothing, and an outage stays where it is](waiting.md)
 - [Overload](overload.md)
+- [One database's backlog, and the backlog after a failover](backlogs.md)
 - [Placing databases by capacity](placement.md)
 - [Letting a busy database settle, and leaving busy hosts](settling.md)
 - [Faults that do not yet stay where they are](faults-left-open.md)
