@@ -23,7 +23,7 @@ to the byte. That costs 0.75 µs a call in a debug build, and the extension sees
 the product, which makes 14 and 18 s at the limits. **This cures accidents, and not ill will:** SQLite looks for an interruption only between rows, so thousands of slow calls in one row still run on, as does `json_patch`.
 
 Now a statement that has ignored its interruption for half a second gets no more memory, and its limit on a pattern falls to 0, since `LIKE` takes none. Either fails its next call, and `json_patch` is bounded like the searches.
-Replacing `LIKE` would have cost it its indexes. What still runs on is one call, and a row of calls that need neither, such as thousands of `length()` of one huge text.
+Replacing `LIKE` would have cost it its indexes. What still runs on is one call, which took 18 s for the worst `LIKE`, and a row of calls that need neither, such as thousands of `length()` of one huge text.
 
 ## Never a false "nothing was saved"
 
@@ -84,7 +84,7 @@ The gateway then used 5.8 of its eight cores, so it was wrong to reckon the rate
 ### What held it there
 
 A profile on the busy machine showed only switches of threads, four for a read. The first guess was the hop to a thread that may wait. So each guess got a switch, and one run of 3 s with 64 callers on 32 idle cores, without LTO or TLS.
-The commit "Try three ways to spare the gateway's threads, behind switches" has them. A second token gives a second link, with no change of code.
+5ea7ac2f has them. A second token gives a second link, with no change of code.
 
 | | reads a second | the gateway's CPU for a read, µs | a lone caller's median, µs |
 | --- | --: | --: | --: |
