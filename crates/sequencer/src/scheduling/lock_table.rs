@@ -3,6 +3,10 @@
 //! There is one rule for every kind of lock. A request gives way to those who hold a lock that conflicts with it, and to
 //! those who wait for one and have an earlier [`Rank`].
 //!
+//! Ranges overlap in part, so in strict order each waiter would also wait for all that its rivals wait for, and half of the rows
+//! would lie idle. A request for ranges therefore gives way only to a waiter that is the earliest among its own rivals. Each becomes
+//! that in its turn, so nobody starves (journal/busy-rows.md).
+//!
 //! A client chooses its keys, and so how long they take to compare. Each pass over the locks therefore has a work budget,
 //! and once that has run out, it finds no obstacle and records no lock. Validation still finds any conflict.
 
@@ -69,8 +73,9 @@ pub struct Rank {
 #[derive(Clone, Copy)]
 pub struct Precedence {
     rank: Rank,
-    /// It passes those of a later rank than this, unless it wants all that they do and so would gain nothing.
-    passes: Rank,
+    /// Unless it is strict, it passes those of a later rank than this, and those who wait with an earlier rival. But it does not
+    /// if it wants all that they do, and so would gain nothing.
+    passes: Option<Rank>,
 }
 
 /// Who stands in the way of a request, each with the lock that was asked for.
@@ -79,6 +84,8 @@ pub struct Obstacles<'a> {
     /// Of those who wait, the last. To queue behind that one makes each release wake one writer, and not all.
     pub waiter: Option<(WriterId, &'a Lock)>,
     pub holders: Vec<(WriterId, &'a Lock)>,
+    /// Whether any has an earlier rank and waits for a lock that conflicts, even if that one may be passed.
+    pub has_earlier_rival: bool,
 }
 
 /// A queue has about one entry for each writer, and nearly all ranges can be told from a new one by their ends' ranks. So
@@ -99,6 +106,8 @@ struct Entry {
     writer: WriterId,
     /// `None` once it has been granted.
     rank: Option<Rank>,
+    /// As [`Obstacles::has_earlier_rival`] said when its writer last asked.
+    has_earlier_rival: bool,
     lock: Lock,
 }
 
@@ -173,12 +182,12 @@ impl Rank {
     /// That of one who passes those who have waited for less than `seniority` by now.
     pub fn passing(self, seniority: Duration, now: Instant) -> Precedence {
         let passes = Self { time: self.time.min(now.checked_sub(seniority).unwrap_or(now)), ..self };
-        Precedence { rank: self, passes }
+        Precedence { rank: self, passes: Some(passes) }
     }
 
     /// That of one who passes nobody.
     pub fn strict(self) -> Precedence {
-        Precedence { rank: self, passes: self }
+        Precedence { rank: self, passes: None }
     }
 }
 
@@ -234,7 +243,9 @@ impl LockTable {
                 {
                     continue;
                 }
-                if entry.rank >= Some(passes) && !lock.covers(&entry.lock, &mut work_budget) {
+                obstacles.has_earlier_rival |= entry.rank.is_some();
+                let may_pass = passes.is_some() && (entry.rank >= passes || entry.has_earlier_rival);
+                if may_pass && !lock.covers(&entry.lock, &mut work_budget) {
                     continue;
                 }
                 // One that has to wait for this writer anyway is not passed by it.
@@ -264,6 +275,15 @@ impl LockTable {
     /// Records that a writer waits for some locks.
     pub fn enqueue(&mut self, writer: WriterId, locks: &[Lock], rank: Rank) {
         self.add_all(writer, locks, Some(rank));
+    }
+
+    /// Notes what a writer has found, as it has asked for the locks that it waits for.
+    pub fn note_rivals(&mut self, writer: WriterId, has_earlier_rival: bool) {
+        for resource in self.writers.get(&writer).into_iter().flatten() {
+            let queue = self.queues.get_mut(resource).expect("a writer's resources have queues");
+            let awaited = queue.iter_mut().filter(|entry| entry.writer == writer && entry.rank.is_some());
+            awaited.for_each(|entry| entry.has_earlier_rival = has_earlier_rival);
+        }
     }
 
     /// Gives a writer some locks, whoever else has them.
@@ -358,7 +378,8 @@ impl LockTable {
             return;
         }
         self.bytes += lock.bytes();
-        self.queues.entry(resource).or_default().push(Entry { span, writer, rank, lock: lock.clone() });
+        let entry = Entry { span, writer, rank, has_earlier_rival: false, lock: lock.clone() };
+        self.queues.entry(resource).or_default().push(entry);
         if !is_known {
             self.writers.entry(writer).or_default().push(resource);
         }

@@ -52,6 +52,7 @@ impl Scheduler {
             self.trees.locked_in_line(root, rival.is_some());
         }
         let queued = self.writers.get(&id).and_then(|writer| writer.queued);
+        let has_earlier_rival = obstacles.has_earlier_rival;
         let wait = self.grant_or_queue(id, locks, rank, obstacles, now);
         if let Some(queued) = queued.filter(|_| wait.is_none()) {
             self.usual_wait =
@@ -59,6 +60,7 @@ impl Scheduler {
         }
         if let Some(Wait::Lock(root)) = wait {
             waited_in.get_or_insert(root);
+            self.locks.note_rivals(id, has_earlier_rival);
         }
         self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_)), now);
         wait.is_none()

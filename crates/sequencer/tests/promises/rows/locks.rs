@@ -88,6 +88,22 @@ fn where_all_wait_long_a_waiter_may_be_passed_for_longer_but_not_for_ever() {
 }
 
 #[test]
+fn only_the_earliest_among_rivals_keeps_free_rows_for_itself() {
+    let mut db = Database::with(1..=5);
+    assert_eq!([db.lock(1, 1..=1, Exclusive), db.lock(2, 1..=2, Exclusive)], [Granted, Waiting]);
+    db.pass(LEASE);
+    assert_eq!(db.lock(3, 2..=4, Exclusive), Waiting);
+    db.pass(LEASE);
+    assert_eq!(db.lock(4, 4..=5, Exclusive), Granted);
+    db.roll_back(1);
+    db.roll_back(2);
+    // The third is now the earliest.
+    assert_eq!([db.outcome(3), db.lock(5, 3..=3, Exclusive)], [Waiting; 2]);
+    db.roll_back(4);
+    assert_eq!([3, 5].map(|writer| db.outcome(writer)), [Granted, Waiting]);
+}
+
+#[test]
 fn a_waiter_is_not_passed_for_the_very_lock_that_it_wants() {
     let mut db = Database::with(1..=3);
     let keys = [1, 2].map(|key| Need { lock: Some(Exclusive.into()), ..need(COUNTS, key..=key) }).into();
