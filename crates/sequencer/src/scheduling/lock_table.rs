@@ -4,8 +4,8 @@
 //! those who wait for one and have an earlier [`Rank`].
 //!
 //! Ranges overlap in part, so in strict order each waiter would also wait for all that its rivals wait for, and half of the rows
-//! would lie idle. A request for ranges therefore gives way only to a waiter that is the earliest among its own rivals. Each becomes
-//! that in its turn, so nobody starves (journal/busy-rows.md).
+//! would lie idle. So a request for ranges passes a waiter that holds nothing, unless that is the earliest among its own rivals. Each
+//! becomes the earliest in its turn, and nobody starves (journal/busy-rows.md).
 //!
 //! A client chooses its keys, and so how long they take to compare. Each pass over the locks therefore has a work budget,
 //! and once that has run out, it finds no obstacle and records no lock. Validation still finds any conflict.
@@ -73,7 +73,7 @@ pub struct Rank {
 #[derive(Clone, Copy)]
 pub struct Precedence {
     rank: Rank,
-    /// Unless it is strict, it passes those of a later rank than this, and those who wait with an earlier rival. But it does not
+    /// Unless it is strict, it passes those of a later rank than this, and those who may be passed. But it does not
     /// if it wants all that they do, and so would gain nothing.
     passes: Option<Rank>,
 }
@@ -106,8 +106,8 @@ struct Entry {
     writer: WriterId,
     /// `None` once it has been granted.
     rank: Option<Rank>,
-    /// As [`Obstacles::has_earlier_rival`] said when its writer last asked.
-    has_earlier_rival: bool,
+    /// Whether others may pass it, however long it has waited.
+    may_be_passed: bool,
     lock: Lock,
 }
 
@@ -244,7 +244,7 @@ impl LockTable {
                     continue;
                 }
                 obstacles.has_earlier_rival |= entry.rank.is_some();
-                let may_pass = passes.is_some() && (entry.rank >= passes || entry.has_earlier_rival);
+                let may_pass = passes.is_some() && (entry.rank >= passes || entry.may_be_passed);
                 if may_pass && !lock.covers(&entry.lock, &mut work_budget) {
                     continue;
                 }
@@ -277,12 +277,12 @@ impl LockTable {
         self.add_all(writer, locks, Some(rank));
     }
 
-    /// Notes what a writer has found, as it has asked for the locks that it waits for.
-    pub fn note_rivals(&mut self, writer: WriterId, has_earlier_rival: bool) {
+    /// Says whether a waiter may be passed, however long it has waited.
+    pub fn let_pass(&mut self, writer: WriterId, may_be_passed: bool) {
         for resource in self.writers.get(&writer).into_iter().flatten() {
             let queue = self.queues.get_mut(resource).expect("a writer's resources have queues");
             let awaited = queue.iter_mut().filter(|entry| entry.writer == writer && entry.rank.is_some());
-            awaited.for_each(|entry| entry.has_earlier_rival = has_earlier_rival);
+            awaited.for_each(|entry| entry.may_be_passed = may_be_passed);
         }
     }
 
@@ -378,7 +378,7 @@ impl LockTable {
             return;
         }
         self.bytes += lock.bytes();
-        let entry = Entry { span, writer, rank, has_earlier_rival: false, lock: lock.clone() };
+        let entry = Entry { span, writer, rank, may_be_passed: false, lock: lock.clone() };
         self.queues.entry(resource).or_default().push(entry);
         if !is_known {
             self.writers.entry(writer).or_default().push(resource);

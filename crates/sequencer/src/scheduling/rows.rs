@@ -52,7 +52,9 @@ impl Scheduler {
             self.trees.locked_in_line(root, rival.is_some());
         }
         let queued = self.writers.get(&id).and_then(|writer| writer.queued);
-        let has_earlier_rival = obstacles.has_earlier_rival;
+        let is_empty_handed = queued.map_or_else(|| !self.holds_anything(id), |it| it.is_empty_handed);
+        // The rivals of one who holds something may be waiting for that, and so would never go first.
+        let may_be_passed = obstacles.has_earlier_rival && is_empty_handed;
         let wait = self.grant_or_queue(id, locks, rank, obstacles, now);
         if let Some(queued) = queued.filter(|_| wait.is_none()) {
             self.usual_wait =
@@ -60,7 +62,10 @@ impl Scheduler {
         }
         if let Some(Wait::Lock(root)) = wait {
             waited_in.get_or_insert(root);
-            self.locks.note_rivals(id, has_earlier_rival);
+            self.locks.let_pass(id, may_be_passed);
+            if let Some(queued) = self.writers.get_mut(&id).and_then(|writer| writer.queued.as_mut()) {
+                queued.is_empty_handed = is_empty_handed;
+            }
         }
         self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_)), now);
         wait.is_none()

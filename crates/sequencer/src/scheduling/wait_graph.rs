@@ -50,8 +50,9 @@ impl Scheduler {
         match (wait, &mut writer.queued) {
             (Some(_), Some(queued)) => queued.is_behind_commit |= is_behind_commit,
             (Some(_), None) => {
+                let (resource, is_empty_handed) = (locks[0].resource(), false);
                 writer.queued =
-                    Some(Queued { rank, since: now, resource: locks[0].resource(), is_behind_commit });
+                    Some(Queued { rank, since: now, resource, is_behind_commit, is_empty_handed });
                 self.locks.enqueue(id, locks, rank);
             }
             (None, queued) => {

@@ -81,6 +81,8 @@ pub struct Queued {
     pub resource: Resource,
     /// Whether it has been made to wait for a commit to be durable.
     pub is_behind_commit: bool,
+    /// Whether it waits for ranges, and holds nothing meanwhile.
+    pub is_empty_handed: bool,
 }
 
 /// A writer's place in its class's concurrency limit.

@@ -104,6 +104,15 @@ fn only_the_earliest_among_rivals_keeps_free_rows_for_itself() {
 }
 
 #[test]
+fn a_waiter_is_not_passed_for_a_rival_that_waits_for_it() {
+    let mut db = Database::with(1..=4);
+    assert_eq!([db.lock(1, 1..=1, Exclusive), db.lock(3, 2..=2, Shared)], [Granted; 2]);
+    assert_eq!([db.lock(2, 1..=2, Shared), db.lock(1, 2..=2, Exclusive)], [Waiting; 2]);
+    db.pass(2 * LEASE);
+    assert_eq!(db.lock(4, 2..=2, Shared), Waiting);
+}
+
+#[test]
 fn a_waiter_is_not_passed_for_the_very_lock_that_it_wants() {
     let mut db = Database::with(1..=3);
     let keys = [1, 2].map(|key| Need { lock: Some(Exclusive.into()), ..need(COUNTS, key..=key) }).into();
