@@ -5,11 +5,14 @@
 //! the lines are long, newcomers therefore wait in the server's admission queue, where they hold nothing.
 //!
 //! That is only for lines that move. One that stands behind a slow holder must not keep out the writers of other rows.
+//!
+//! Nor must the line for a busy row. Those in it who hold nothing harm nobody, so some hundreds of them wait *aside*, and take no
+//! places (journal/busy-rows.md).
 
 use std::time::Instant;
 
 use super::Scheduler;
-use super::tuning::intake::{LONG_LINES, LOWEST_LIMIT, ROOM_IN_A_TICK, STANDSTILL};
+use super::tuning::intake::{LONG_LINES, LOWEST_LIMIT, MOST_ASIDE, ROOM_IN_A_TICK, STANDSTILL};
 use super::writer::{Place, State, Wait};
 
 #[derive(Default)]
@@ -19,6 +22,8 @@ pub struct Intake {
     /// As of the last tick, those who wait for permits, rows, pages or ids, and those who wait for a tree or the database.
     in_line: usize,
     outside: usize,
+    /// Those who wait aside. They are in neither count.
+    aside: usize,
     /// When the last writer committed that had had to wait.
     moved: Option<Instant>,
 }
@@ -34,14 +39,19 @@ impl Scheduler {
         // No line can move while the log is slow, and that is when a crowd gathers.
         let now = self.last_commit.filter(|_| !self.at_log.is_empty()).unwrap_or(now);
         let beyond = (self.taken_in() + ROOM_IN_A_TICK).saturating_sub(LOWEST_LIMIT);
-        let Intake { extra, in_line, outside, moved } = &mut self.intake;
+        let Intake { extra, in_line, outside, aside, moved } = &mut self.intake;
         if moved.is_none_or(|moved| now > moved + STANDSTILL) {
             *extra = beyond.max(*extra);
         }
-        (*in_line, *outside) = (0, 0);
+        (*in_line, *outside, *aside) = (0, 0, 0);
         for writer in self.writers.values() {
             let State::Waiting { at, .. } = writer.state else { continue };
             match at {
+                Place::Behind(_, Wait::Lock(_))
+                    if *aside < MOST_ASIDE && writer.queued.is_some_and(|it| it.is_empty_handed) =>
+                {
+                    *aside += 1
+                }
                 Place::Behind(_, Wait::Database | Wait::Tree(_) | Wait::Protected(_) | Wait::Reservation) => {
                     *outside += 1
                 }
@@ -54,7 +64,7 @@ impl Scheduler {
     /// Moves the limit by one for a commit. It rises only for as long as most of it is used.
     pub(super) fn steer_intake(&mut self, has_waited: bool, now: Instant) {
         let is_needed = self.taken_in() >= LOWEST_LIMIT / 2 + self.intake.extra;
-        let may_rise = is_needed && !self.are_lines_long();
+        let may_rise = is_needed && self.intake.in_line < LONG_LINES;
         let Intake { extra, moved, .. } = &mut self.intake;
         *extra = if may_rise { *extra + 1 } else { extra.saturating_sub(1) };
         if has_waited {
@@ -62,12 +72,12 @@ impl Scheduler {
         }
     }
 
-    /// Whether so many waited at the last tick that their lines decide how many are taken in.
+    /// Whether many waited at the last tick, aside or not.
     pub(super) fn are_lines_long(&self) -> bool {
-        self.intake.in_line >= LONG_LINES
+        self.intake.in_line + self.intake.aside >= LONG_LINES
     }
 
     fn taken_in(&self) -> usize {
-        self.writers.len().saturating_sub(self.intake.outside)
+        self.writers.len().saturating_sub(self.intake.outside + self.intake.aside)
     }
 }

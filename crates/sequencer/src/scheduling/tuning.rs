@@ -87,6 +87,8 @@ pub mod intake {
     pub const LOWEST_LIMIT: usize = 256;
     /// The limit falls while this many wait for permits, rows, pages or ids.
     pub const LONG_LINES: usize = 128;
+    /// So many more may wait for rows while they hold nothing.
+    pub const MOST_ASIDE: usize = 256;
     /// Once none of those has committed for this long, each tick makes room for a few more.
     pub const STANDSTILL: Duration = Duration::from_millis(500);
     pub const ROOM_IN_A_TICK: usize = 4;

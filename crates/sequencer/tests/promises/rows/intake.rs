@@ -2,9 +2,28 @@
 
 use super::*;
 
-/// So many writers want one row, and the first two have committed.
+/// So many writers have begun, after enough commits for each to get a permit.
+fn with_permits(count: Writer) -> Database {
+    let mut db = Database::with(1..=1);
+    for _ in 0..150 {
+        assert_eq!(db.lock(0, 1..=1, LockMode::Exclusive), Granted);
+        assert_eq!(db.commit(0, db.increment(1)), Committed);
+        db.flush();
+    }
+    (1..=count).for_each(|writer| assert_eq!(db.begin(writer, false), Granted));
+    db
+}
+
+/// So many writers hold a row each and want one more, and the first two have committed.
 fn line_of(length: Writer) -> Database {
-    let mut db = Database::with(1..=length);
+    let mut db = with_permits(length);
+    for (writer, own) in (1..=length).zip(100..) {
+        assert_eq!(db.lock(writer, own..=own, LockMode::Exclusive), Granted);
+    }
+    queue(db, length)
+}
+
+fn queue(mut db: Database, length: Writer) -> Database {
     (1..=length).for_each(|writer| _ = db.lock(writer, 1..=1, LockMode::Exclusive));
     db.now += STEP;
     commit(&mut db, 1);
@@ -38,4 +57,10 @@ fn a_line_that_stands_keeps_nobody_out_unless_it_waits_for_the_log() {
     db.flush();
     db.pass(STEP);
     assert!(!db.sequencer.is_full());
+}
+
+#[test]
+fn some_hundreds_who_wait_for_a_row_and_hold_nothing_keep_nobody_out() {
+    let is_full = |length| queue(with_permits(length), length).sequencer.is_full();
+    assert_eq!([500, 520].map(is_full), [false, true]);
 }
