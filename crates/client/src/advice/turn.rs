@@ -71,6 +71,8 @@ pub struct Turn {
     pub later_queries: Vec<u64>,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
+    /// Whether it has stood long in a line for rows or ids, until its busy timeout ran out.
+    pub has_waited_in_vain: bool,
     pub is_large: bool,
     pub is_committing: bool,
 }

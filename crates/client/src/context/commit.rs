@@ -442,7 +442,10 @@ impl TransactionContext<'_> {
             sparing
                 .iter()
                 .for_each(|statement| session.prediction(*statement, |it| it.needs_its_table = true));
-            session.retry_state.lost(purpose, advice.turn.is_large && sparing.is_empty());
+            match advice.turn.has_waited_in_vain {
+                true => session.retry_state.waited_in_vain(purpose),
+                false => session.retry_state.lost(purpose, advice.turn.is_large && sparing.is_empty()),
+            }
         }
     }
 }

@@ -1,8 +1,10 @@
 //! Getting ready for a statement: at most a few round trips for its locks, rowid allocations and pages.
 
+use std::time::{Duration, Instant};
+
 use pagefold_bytecode::{Assignment, Environment, Unsupported};
 use pagefold_protocol::rows::Needs;
-use pagefold_protocol::transaction::{Answer, Request};
+use pagefold_protocol::transaction::{AbortReason, Answer, Request};
 use pagefold_transaction::{OnMiss, Transaction};
 
 use super::TransactionContext;
@@ -12,6 +14,8 @@ use crate::{BusyHandler, Error, FallbackReason, StatementInfo};
 
 /// After this many requests for one statement, what it still lacks is fetched page by page.
 const MOST_REQUESTS: usize = 4;
+/// One who gives up sooner than this has a short busy timeout, and may need help to get through.
+const LONG_WAIT: Duration = Duration::from_secs(1);
 
 impl TransactionContext<'_> {
     /// What a statement will need, as far as the pages in memory tell. This asks nothing of the owner.
@@ -139,6 +143,7 @@ fn acquire(
         planner.request(needs, assignments, context.session.seen(), context.advice.turn.losses()).into(),
     );
     context.advice.turn.note_request();
+    let since = Instant::now();
     let answer = context.await_turn(planner.file(), &request, busy_handler)?;
     let Request::Acquire(acquire) = request else { unreachable!("it was made just above") };
     match answer {
@@ -159,6 +164,8 @@ fn acquire(
             planner.take_answer(acquire.needs.ids.split_at(asked).into(), &grant, moved, pages, context)
         }
         Answer::Lost(loss) => {
+            context.advice.turn.has_waited_in_vain =
+                loss == AbortReason::NoTurn && since.elapsed() > LONG_WAIT;
             if let Some(root) = loss.page() {
                 context.advice.rows.learn_from_loss(context.session, planner.file(), planner.rows(), root);
             }
