@@ -200,15 +200,17 @@ impl IdState {
         self.usage().find(|(_, table, _)| *table == root).map(|(statement, _, count)| (statement, count))
     }
 
-    /// What to ask for, unless the transaction has all the ids that a statement takes. `own` is what it now sees.
+    /// What to ask for, unless the transaction has all the ids that a statement takes. `stored` is what its snapshot has, and
+    /// `own` what it now sees.
     pub(crate) fn request(
         &self,
         counter: Counter,
         count: u32,
-        own: Option<Highest>,
+        [stored, own]: [Option<Highest>; 2],
         wish: Wish,
     ) -> Option<IdRequest> {
-        let known = self.table(counter.table);
+        // One that has been passed starts afresh. If it asked as if its ids had run out, all others would wait for its commit.
+        let known = self.table(counter.table).filter(|table| !stored.is_some_and(|it| table.is_passed(it)));
         // Until it has taken one of its loose ids, it can still do without them.
         let known = known.filter(|table| wish.is_loose || !table.is_loose() || table.taken > 0);
         let used = match known.map(|table| table.allocation) {
@@ -310,6 +312,9 @@ impl IdState {
         if is_loose && access_set.may_give_rowid(counter.table) {
             return Err(Refusal::SeesTheMark);
         }
+        if self.table(counter.table).is_some_and(|table| table.is_passed(stored)) {
+            return Err(Refusal::Overtaken);
+        }
         let table = self.tables.iter_mut().find(|table| table.root == counter.table);
         let allocation = table.and_then(|table| {
             table.taken += count;
@@ -368,6 +373,11 @@ impl Table {
         self.allocation.is_some_and(|it| it.loose.is_some())
     }
 
+    /// Whether others have used up an allocation of exact or ordered ids before it has taken any.
+    fn is_passed(&self, stored: Highest) -> bool {
+        self.taken == 0 && !self.is_loose() && self.allocation.is_some_and(|it| !covers(&it, stored, 1))
+    }
+
     /// How many ids its next loose allocation should have. Doubling keeps both the requests and the waste few.
     fn foreseen_count(&self) -> u32 {
         self.taken_lately.max(1).saturating_mul(2)
@@ -394,6 +404,8 @@ pub struct Wish {
 /// Why a statement can't be given its ids as rows.
 pub enum Refusal {
     Unsupported(Unsupported),
+    /// Others have by now taken them.
+    Overtaken,
     /// It takes more than its allocation has, and others have the next.
     TooFew,
     /// It would look where the rows of earlier allocations are to come, and where the maximum rowid may be marked.

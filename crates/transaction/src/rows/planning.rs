@@ -284,8 +284,9 @@ impl<'a> Planner<'a> {
         wish: Wish,
         context: &mut dyn Context,
     ) -> Option<IdRequest> {
+        let stored = Highest::of(&counter, &mut self.source(context, Layer::Snapshot, OnMiss::Report)).ok();
         let own = self.highest_at_hand(&counter, context);
-        self.rows.ids.request(counter, count, own, wish)
+        self.rows.ids.request(counter, count, [stored, own], wish)
     }
 
     /// A request for `needs`, with all that the owner must find unchanged before it moves the snapshot. It renews loose
@@ -474,6 +475,7 @@ impl<'a> Planner<'a> {
                 Err(Refusal::Unsupported(reason)) => return Err(reason.into()),
                 Err(Refusal::SeesTheMark) if is_loose => return Err(self.give_up_loose_ids()),
                 Err(Refusal::SeesTheMark) => IdFailure::SeesTheMark,
+                Err(Refusal::Overtaken) => IdFailure::Overtaken,
                 Err(Refusal::TooFew) => IdFailure::TooFew,
             };
             self.lose_for_ids(table, failure, context);

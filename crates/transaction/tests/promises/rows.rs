@@ -4,8 +4,8 @@ use pagefold_bytecode::{Environment, Listed, P4, Program, Value};
 use pagefold_format::tree::Action;
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::Ids;
-use pagefold_protocol::rows::{GrantedLocks, ValidationMode};
-use pagefold_transaction::{Error, FallbackReason, OnMiss, Planner, Start, StatementInfo, Transaction};
+use pagefold_protocol::rows::{Counter, GrantedLocks, RowidAllocation, ValidationMode};
+use pagefold_transaction::{Error, FallbackReason, OnMiss, Planner, Start, StatementInfo, Transaction, Wish};
 
 use crate::world::{A, B, Owner, begin, edited, numbers};
 
@@ -208,4 +208,26 @@ fn no_statement_starts_from_a_dry_run_on_an_earlier_snapshot() {
     let later = Some(owner.update(A, 1, 9));
     planner.take_answer([&[], &[]], &GrantedLocks::default(), later, Vec::new(), &mut owner).unwrap();
     let _ = planner.start(run, true, &mut NoParameters, &mut owner);
+}
+
+#[test]
+fn one_whose_id_has_gone_to_another_asks_afresh_and_not_for_all_that_are_left() {
+    let (mut owner, program) = (Owner::new(), update(1));
+    let mut transaction = begin_with_rows(&owner);
+    let (mut planner, counter) =
+        (planner(&mut owner, &mut transaction, &program), Counter { table: A, sequence: None });
+    let wish = Wish {
+        is_loose: false,
+        foretold: Some(1),
+        is_proven: true,
+        lately_most: 1,
+        is_last_statement: false,
+        needs_certainty: false,
+    };
+    planner.dry_run(&mut NoParameters, OnMiss::Fetch, &mut owner).unwrap();
+    let first = planner.id_request(counter.clone(), 1, wish, &mut owner).unwrap();
+    // The snapshot has row 1.
+    let allocations = vec![RowidAllocation { table: A, max_rowid: 0, count: Some(1), loose: None }];
+    planner.take_opening_grant(vec![first.clone()], &GrantedLocks { allocations, ..GrantedLocks::default() });
+    assert_eq!(planner.id_request(counter, 1, wish, &mut owner).map(|it| it.count), Some(first.count));
 }
