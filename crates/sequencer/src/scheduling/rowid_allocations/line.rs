@@ -36,7 +36,8 @@ pub struct Line {
     watchers: Vec<WriterId>,
     counts: Counts,
     window: Window,
-    was_last_unlimited: bool,
+    /// A bit for each of the latest holders, which is set if it had no limit. The last one's is the lowest.
+    unlimited: u8,
 }
 
 struct Slot {
@@ -70,7 +71,7 @@ enum Holder {
 /// Who stands where.
 impl Line {
     pub fn new(counter: Counter, saved: Version) -> Self {
-        let (slots, watchers, counts, window, was_last_unlimited) = Default::default();
+        let (slots, watchers, counts, window) = Default::default();
         Self {
             counter,
             slots,
@@ -79,7 +80,7 @@ impl Line {
             watchers,
             counts,
             window,
-            was_last_unlimited,
+            unlimited: u8::MAX << 1,
         }
     }
 
@@ -126,9 +127,9 @@ impl Line {
         self.slots.back().filter(|last| last.count.is_none())?.writer()
     }
 
-    /// Whether its last holder had no limit, so that nobody could be beside it.
+    /// Whether its last holder had no limit, so that nobody could be beside it, and that is no rare exception.
     pub fn is_one_at_a_time(&self) -> bool {
-        self.was_last_unlimited
+        self.unlimited & 1 == 1 && self.unlimited > 1
     }
 
     pub fn is_unproven(&self) -> bool {
@@ -230,7 +231,7 @@ impl Line {
             // The last in line may change its mind about how many it needs.
             None => self.counts.to_grant(writer, request),
         };
-        self.was_last_unlimited = slot.count.is_none();
+        self.unlimited = self.unlimited << 1 | u8::from(slot.count.is_none());
         // It asks again only if it has run out.
         if std::mem::replace(&mut slot.foretold, request.count).is_some() {
             self.counts.note_shortfall(request);
