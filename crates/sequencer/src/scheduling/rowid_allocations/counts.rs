@@ -69,12 +69,16 @@ impl Counts {
             None => self.wrong_counts.note_occasion(),
         }
         self.habit = (used, if self.habit.0 == used { self.habit.1.saturating_add(1) } else { 1 });
-        self.releases.remove(&writer.link);
+        self.forget_releases(writer);
         self.commits += 1;
         if self.commits.is_multiple_of(BLOCK_MEMORY) {
             self.most_used = [self.most_used[1], 0];
         }
         self.most_used[1] = self.most_used[1].max(used);
+    }
+
+    pub fn forget_releases(&mut self, writer: WriterId) {
+        self.releases.remove(&writer.link);
     }
 
     /// A holder has run out of ids, and asks for more.

@@ -250,6 +250,10 @@ impl Line {
         self.window.note_commit(self.slots.len(), is_too_long);
     }
 
+    pub fn excuse(&mut self, writer: WriterId) {
+        self.counts.forget_releases(writer);
+    }
+
     pub fn shorten(&mut self, least: usize) {
         self.window.halve(least);
     }

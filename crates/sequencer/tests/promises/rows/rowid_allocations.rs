@@ -254,3 +254,16 @@ fn among_a_new_tables_first_writers_some_wait_and_so_can_fill_a_vacancy() {
     db.roll_back(1);
     assert_eq!([2, 5].map(|writer| db.outcome(writer)), [After(1), After(0)]);
 }
+
+#[test]
+fn a_process_that_has_lost_two_ids_to_one_freeze_is_still_counted_on() {
+    let mut db = Database::with_wide_window(1..=2);
+    for _ in 0..2 {
+        assert_eq!([1, 2].map(|writer| db.allocation(writer, ORDERS, InOrder, Some(1))), [After(0), After(1)]);
+        db.silent.insert(1);
+        db.pass(LEASE + STEP);
+        db.silent.clear();
+        db.roll_back(2);
+    }
+    assert_eq!([1, 2].map(|writer| db.allocation(writer, ORDERS, InOrder, Some(1))), [After(0), After(1)]);
+}
