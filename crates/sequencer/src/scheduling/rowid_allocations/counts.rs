@@ -16,6 +16,8 @@ const LONGEST_RUN: u32 = 1 << 16;
 
 /// So many commits in a row with the same number of ids show that it no longer varies.
 const HABIT: u8 = 4;
+/// After so many, that counts for more than one process's doubt. So a wrong guess costs at most one attempt in as many.
+const FIRM_HABIT: u8 = u8::MAX;
 
 #[derive(Default)]
 pub struct Counts {
@@ -41,6 +43,18 @@ impl Counts {
                 self.believes(writer).then_some(count)
             }
         }
+    }
+
+    /// How many exact ids a writer will take that can't say, if the table's writers have long all taken the same number.
+    pub fn by_habit(&self, writer: WriterId, request: &IdRequest) -> Option<u32> {
+        let (count, streak) = self.habit;
+        let is_firm = streak == FIRM_HABIT && count > 0 && request.kind == AllocationKind::InOrder;
+        (is_firm && self.believes(writer)).then_some(count.min(LONGEST_RUN))
+    }
+
+    /// A holder has needed more ids than it was given.
+    pub fn break_habit(&mut self) {
+        self.habit.1 = self.habit.1.min(HABIT);
     }
 
     pub fn is_unproven(&self) -> bool {

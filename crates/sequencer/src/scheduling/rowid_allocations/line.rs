@@ -14,7 +14,7 @@ use super::Obstacle;
 use super::counts::Counts;
 use super::window::Window;
 use crate::WriterId;
-use crate::scheduling::tuning::ids::{CASUALTY_GROWTH, HELD_UP_HOLDERS};
+use crate::scheduling::tuning::ids::{CASUALTY_GROWTH, CROWD, HELD_UP_HOLDERS};
 
 /// What changes of the lines mean for their writers.
 #[derive(Default)]
@@ -226,10 +226,16 @@ impl Line {
         let next = self.slots.get(place + 1).and_then(|next| next.max_rowid);
         let slot = &mut self.slots[place];
         let own = *slot.max_rowid.get_or_insert(max_rowid);
+        if slot.count.is_some() {
+            self.counts.break_habit();
+        }
         slot.count = match next {
             Some(next) => Some(u32::try_from(next.abs_diff(own)).unwrap_or(u32::MAX)),
             // The last in line may change its mind about how many it needs.
-            None => self.counts.to_grant(writer, request),
+            None => self.counts.to_grant(writer, request).or_else(|| {
+                // A holder with no limit would stop the whole crowd until it has committed.
+                self.counts.by_habit(writer, request).filter(|_| place >= CROWD)
+            }),
         };
         self.unlimited = self.unlimited << 1 | u8::from(slot.count.is_none());
         // It asks again only if it has run out.

@@ -259,11 +259,29 @@ fn among_a_new_tables_first_writers_some_wait_and_so_can_fill_a_vacancy() {
 fn a_process_that_has_lost_two_ids_to_one_freeze_is_still_counted_on() {
     let mut db = Database::with_wide_window(1..=2);
     for _ in 0..2 {
-        assert_eq!([1, 2].map(|writer| db.allocation(writer, ORDERS, InOrder, Some(1))), [After(0), After(1)]);
+        assert_eq!(
+            [1, 2].map(|writer| db.allocation(writer, ORDERS, InOrder, Some(1))),
+            [After(0), After(1)]
+        );
         db.silent.insert(1);
         db.pass(LEASE + STEP);
         db.silent.clear();
         db.roll_back(2);
     }
     assert_eq!([1, 2].map(|writer| db.allocation(writer, ORDERS, InOrder, Some(1))), [After(0), After(1)]);
+}
+
+#[test]
+fn in_a_crowd_a_tables_long_habit_outweighs_one_writers_doubt_until_it_proves_wrong() {
+    let mut db = Database::with(1..=7);
+    for max_rowid in 0..255 {
+        assert_eq!(db.allocation(0, ORDERS, InOrder, Some(1)), After(max_rowid));
+        assert_eq!(db.commit(0, insert(ORDERS, max_rowid)), Committed);
+        db.flush();
+    }
+    (1..=3).for_each(|writer| _ = db.allocation(writer, ORDERS, InOrder, Some(1)));
+    assert_eq!([4, 5].map(|writer| db.allocation(writer, ORDERS, InOrder, None)), [After(258), After(259)]);
+    // It needs more after all.
+    assert_eq!(db.allocation(5, ORDERS, InOrder, None), After(259));
+    assert_eq!(db.allocation(6, ORDERS, InOrder, Some(1)), Waiting);
 }
