@@ -13,8 +13,8 @@ use crate::lock;
 const RETRY_WITHIN: Duration = Duration::from_secs(2);
 /// After this many losses in a row, other writers wait.
 const LOSSES_BEFORE_ALONE: u8 = 4;
-/// So many long waits in vain count as one loss. The help that a loser gets holds up all others, and so makes long lines longer
-/// (journal/busy-rows.md).
+/// After the first loss, which gives a head start, so many long waits in vain count as one. The help that a loser gets from then on
+/// holds up all others, and so makes long lines longer (journal/busy-rows.md).
 const WAITS_FOR_A_LOSS: u8 = 4;
 const MOST_STATEMENTS: usize = 1024;
 /// A statement that leads to a write this often is taken for a writer's, and waits its turn.
@@ -255,7 +255,7 @@ impl RetryState {
     /// A write has stood in a line until a long busy timeout ran out.
     pub fn waited_in_vain(&mut self, purpose: Purpose) {
         (self.waits, self.last_loss) = (self.waits + 1, Some((Instant::now(), purpose)));
-        if self.waits == WAITS_FOR_A_LOSS {
+        if self.losses == 0 || self.waits == WAITS_FOR_A_LOSS {
             self.lost(purpose, self.was_large);
         }
     }
@@ -271,13 +271,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_one_in_four_long_waits_counts_as_a_loss() {
+    fn after_the_first_only_one_in_four_long_waits_counts_as_a_loss() {
         let (mut state, predictor) = (RetryState::default(), WritePredictor::default());
         let losses = [(); 8].map(|()| {
             state.waited_in_vain(Purpose::Write);
             state.begin(Purpose::Write, &predictor).unwrap().losses
         });
-        assert_eq!(losses, [0, 0, 0, 1, 1, 1, 1, 2]);
+        assert_eq!(losses, [1, 1, 1, 1, 2, 2, 2, 2]);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 //!
 //! That is only for lines that move. One that stands behind a slow holder must not keep out the writers of other rows.
 //!
-//! Nor must the line for a busy row. Those in it who hold nothing harm nobody, so some hundreds of them wait *aside*, and take no
+//! Nor must the line for a busy row. Those in it who hold nothing harm nobody, so some of them wait *aside*, and take no
 //! places (journal/busy-rows.md).
 
 use std::time::Instant;

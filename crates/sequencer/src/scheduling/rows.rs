@@ -8,7 +8,8 @@ use pagefold_protocol::rows::{Counter, LockMode};
 use super::lock_table::{Lock, Resource};
 
 use super::tuning::rows::{
-    DURATION_MEMORY, LATEST_SENIORITY, LEAST_SENIORITY, MOST_SENIORITY, SENIORITY, WAITS_BEFORE_SENIORITY,
+    DURATION_MEMORY, LATEST_SENIORITY, LEAST_SENIORITY, MOST_SENIORITY, RETRY_HEAD_START, SENIORITY,
+    WAITS_BEFORE_SENIORITY,
 };
 use super::writer::{State, Wait, Writer};
 use super::{Scheduler, WriterId};
@@ -41,7 +42,9 @@ impl Scheduler {
         {
             return false;
         }
-        let rank = self.rank(id, Duration::ZERO, now);
+        let (queued, losses) = self.writers.get(&id).map_or((None, 0), |it| (it.queued, it.losses));
+        let is_empty_handed = queued.map_or_else(|| !self.holds_anything(id), |it| it.is_empty_handed);
+        let rank = self.rank(id, RETRY_HEAD_START * if is_empty_handed { losses.into() } else { 0 }, now);
         let passing =
             if ordered.is_some() { rank.strict() } else { rank.passing(self.seniority_among_waiters(), now) };
         let obstacles = self.locks.obstacles(id, locks, passing, |_| true);
@@ -51,8 +54,6 @@ impl Scheduler {
             let root = rival.and_then(|(_, lock)| lock.tree()).or(ordered).unwrap_or(first);
             self.trees.locked_in_line(root, rival.is_some());
         }
-        let queued = self.writers.get(&id).and_then(|writer| writer.queued);
-        let is_empty_handed = queued.map_or_else(|| !self.holds_anything(id), |it| it.is_empty_handed);
         // The rivals of one who holds something may be waiting for that, and so would never go first.
         let may_be_passed = obstacles.has_earlier_rival && is_empty_handed;
         let wait = self.grant_or_queue(id, locks, rank, obstacles, now);

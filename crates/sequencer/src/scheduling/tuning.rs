@@ -87,8 +87,8 @@ pub mod intake {
     pub const LOWEST_LIMIT: usize = 256;
     /// The limit falls while this many wait for permits, rows, pages or ids.
     pub const LONG_LINES: usize = 128;
-    /// So many more may wait for rows while they hold nothing.
-    pub const MOST_ASIDE: usize = 256;
+    /// So many more may wait for rows while they hold nothing. A longer line outlasts the usual busy timeout.
+    pub const MOST_ASIDE: usize = 128;
     /// Once none of those has committed for this long, each tick makes room for a few more.
     pub const STANDSTILL: Duration = Duration::from_millis(500);
     pub const ROOM_IN_A_TICK: usize = 4;
@@ -115,6 +115,8 @@ pub mod rows {
     /// Or, if that is longer, for this many times as long as those who wait usually do.
     pub const WAITS_BEFORE_SENIORITY: u32 = 3;
     pub const LATEST_SENIORITY: Duration = Duration::from_secs(1);
+    /// The head start for each loss, of one who holds nothing. It may have stood in the same line for all of a busy timeout.
+    pub const RETRY_HEAD_START: Duration = Duration::from_secs(5);
     /// How long a transaction takes, apart from its waits, is the average of about this many.
     pub const DURATION_MEMORY: u32 = 64;
 }

@@ -60,7 +60,7 @@ fn a_line_that_stands_keeps_nobody_out_unless_it_waits_for_the_log() {
 }
 
 #[test]
-fn some_hundreds_who_wait_for_a_row_and_hold_nothing_keep_nobody_out() {
+fn some_who_wait_for_a_row_and_hold_nothing_keep_nobody_out() {
     let is_full = |length| queue(with_permits(length), length).sequencer.is_full();
-    assert_eq!([500, 520].map(is_full), [false, true]);
+    assert_eq!([380, 390].map(is_full), [false, true]);
 }

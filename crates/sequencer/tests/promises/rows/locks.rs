@@ -104,6 +104,17 @@ fn only_the_earliest_among_rivals_keeps_free_rows_for_itself() {
 }
 
 #[test]
+fn a_retry_that_holds_nothing_goes_to_the_front_of_the_line() {
+    let mut db = Database::with(1..=2);
+    assert_eq!([1, 2].map(|writer| db.lock(writer, 1..=1, Exclusive)), [Granted, Waiting]);
+    db.pass(LEASE);
+    db.retry(3, 1);
+    assert_eq!(db.lock(3, 1..=1, Exclusive), Waiting);
+    db.roll_back(1);
+    assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Waiting, Granted]);
+}
+
+#[test]
 fn a_waiter_is_not_passed_for_a_rival_that_waits_for_it() {
     let mut db = Database::with(1..=4);
     assert_eq!([db.lock(1, 1..=1, Exclusive), db.lock(3, 2..=2, Shared)], [Granted; 2]);
