@@ -242,6 +242,8 @@ impl StatementAdvisor<'_, '_, '_> {
             _ if read.range.low == read.range.high => return None,
             // Two writers seldom add the same new key.
             _ if read.is_empty && !has_lost => return None,
+            // Rowid allocations see to a new id. Until it has one, it would lock the same guess as all the others.
+            _ if is_of_new_id(read, access_set) => return None,
             true if leads_to_write.is_none() && !has_lost && !is_written => {
                 (LockMode::Speculative, exclusive)
             }
@@ -288,4 +290,13 @@ impl StatementAdvisor<'_, '_, '_> {
 
 fn is_of_one_key(Read { tree, range: KeyRange { low, high }, .. }: &Read) -> bool {
     low.values().count() >= tree.order.key_length().max(1) && low.values().eq(high.values())
+}
+
+/// Whether a read only makes sure that the id which SQLite has picked is free.
+fn is_of_new_id(read: &Read, access_set: &AccessSet) -> bool {
+    let table = read.tree.root;
+    read.is_empty
+        && is_of_one_key(read)
+        && access_set.assignments.iter().any(|it| it.table == table)
+        && !access_set.may_give_rowid(table)
 }
