@@ -285,3 +285,15 @@ fn in_a_crowd_a_tables_long_habit_outweighs_one_writers_doubt_until_it_proves_wr
     assert_eq!(db.allocation(5, ORDERS, InOrder, None), After(259));
     assert_eq!(db.allocation(6, ORDERS, InOrder, Some(1)), Waiting);
 }
+
+#[test]
+fn one_holder_without_a_limit_is_no_sign_that_writers_take_turns() {
+    let mut db = line_of(8);
+    (1..=8).for_each(|writer| _ = db.commit(writer, insert(ORDERS, i64::from(writer) - 1)));
+    db.flush();
+    assert_eq!(db.allocation(9, ORDERS, InOrder, None), After(8));
+    (1..=8).for_each(|writer| assert_eq!(db.allocation(writer, ORDERS, InOrder, Some(1)), Waiting));
+    db.now += Duration::from_secs(11);
+    db.roll_back(9);
+    assert_eq!(db.sequencer.take_awaited_ids(), None);
+}
