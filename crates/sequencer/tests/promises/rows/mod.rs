@@ -8,6 +8,7 @@ mod intake;
 mod lines;
 mod locks;
 mod merges;
+mod model;
 mod ordered_ids;
 mod overload;
 mod precheck;
@@ -81,6 +82,7 @@ struct Database {
     frozen: HashSet<Writer>,
     /// That takes too long for a long run of hundreds of writers.
     checks_invariants: bool,
+    is_awaited: bool,
 }
 
 fn id(writer: Writer) -> WriterId {
@@ -101,6 +103,7 @@ impl Database {
             silent,
             frozen,
             checks_invariants: true,
+            is_awaited: false,
         };
         let changes = KEYS.map(|key| change(COUNTS, Action::Insert, key, 0)).collect();
         assert_eq!(this.commit(0, Rows { changes, ..Rows::default() }), Committed);
@@ -156,7 +159,8 @@ impl Database {
             Answer::PassedOver => PassedOver,
             Answer::BehindConverter => BehindConverter,
             Answer::NoRoom => unreachable!("there is always room"),
-            Answer::Save { effects, .. } => {
+            Answer::Save { effects, is_awaited, .. } => {
+                self.is_awaited |= is_awaited;
                 self.log.push(effects);
                 Committed
             }
