@@ -8,7 +8,6 @@ mod intake;
 mod lines;
 mod locks;
 mod merges;
-mod model;
 mod ordered_ids;
 mod overload;
 mod precheck;
@@ -82,7 +81,6 @@ struct Database {
     frozen: HashSet<Writer>,
     /// That takes too long for a long run of hundreds of writers.
     checks_invariants: bool,
-    is_awaited: bool,
 }
 
 fn id(writer: Writer) -> WriterId {
@@ -103,7 +101,6 @@ impl Database {
             silent,
             frozen,
             checks_invariants: true,
-            is_awaited: false,
         };
         let changes = KEYS.map(|key| change(COUNTS, Action::Insert, key, 0)).collect();
         assert_eq!(this.commit(0, Rows { changes, ..Rows::default() }), Committed);
@@ -159,8 +156,7 @@ impl Database {
             Answer::PassedOver => PassedOver,
             Answer::BehindConverter => BehindConverter,
             Answer::NoRoom => unreachable!("there is always room"),
-            Answer::Save { effects, is_awaited, .. } => {
-                self.is_awaited |= is_awaited;
+            Answer::Save { effects, .. } => {
                 self.log.push(effects);
                 Committed
             }
