@@ -44,6 +44,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Ordered ids](ordered-ids.md)
 - [Lines of exact ids that do not collapse](lines-of-ids.md)
 - [Exact ids in overload](ids-in-overload.md)
+- [The line for a busy row](busy-rows.md)
 - [Ids for each table](ids-for-each-table.md)
 
 ## Waiting for other writers
