@@ -4,7 +4,7 @@ These were made by someone who wrote none of the code that they check. The check
 
 **No run lost a commit or gave a wrong row. Two found one bug,** in which [a relay that takes over hides digests](bugs/relay-takes-over-without-digests.md). It is fixed.
 
-All ran on release builds without LTO, on 32 cores under a load of 100 to 700. A round then makes a fifth or less of the commits that it does on an idle machine, and hardly ever the 200 a second at which
+All ran on release builds without LTO, on 32 cores under a load of 100 to 1,200. A round then made about a quarter of the commits that it did on aebd363. We did not look whether any database reached the 200 a second at which
 [the quick log](quick-log.md) begins. The previous release was an optimized debug build of aebd363.
 
 ## The checker had stopped aiming at the owner
