@@ -14,5 +14,7 @@ ours, and no failed transaction stayed failed. A handler that switched to anothe
 
 **Cost.** None that we know.
 
-SQLite also calls an application's authorizer and hooks for the few statements that the extension runs itself. A jump out of one of those calls would still leave the count too high.
-That was left, since SQLite does not survive it either: after a jump out of an authorizer, the connection points at a `Parse` in a frame that has gone.
+SQLite also calls an application's authorizer for the few statements that the extension prepares itself. That was first left, since SQLite's own connection does not survive such a jump.
+But the thread's other connections do, and a trial showed the same loss on them. So the count is zero during those preparations too, if the connection may have an authorizer of the application's.
+
+A hook that SQLite calls while such a statement *runs*, as a progress handler or a rollback hook, is not covered. No trial was made of a jump out of those.

@@ -106,7 +106,7 @@ pub unsafe fn last_started<'a>(file: *mut ffi::File) -> Option<&'a LastStarted> 
 }
 
 thread_local! {
-    /// How many of SQLite's calls to us this thread is inside. A busy handler is outside them all.
+    /// How many of SQLite's calls to us this thread is inside. See also [`outside_calls`].
     static DEPTH: Cell<u32> = const { Cell::new(0) };
     /// A pager's way into its busy handler, and what that was before [`Handler::decline_once`].
     static DECLINED: Cell<Handler> = const { Cell::new(Handler(None)) };
@@ -118,6 +118,14 @@ pub fn guard(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
     let code = catch_unwind(AssertUnwindSafe(|| pagefold_client::on_enough_stack(call))).unwrap_or(on_panic);
     DEPTH.set(outer);
     code
+}
+
+/// Runs code of the application's, which may use other connections, switch to another fiber, or leave by a jump and never return.
+pub fn outside_calls<T>(theirs: impl FnOnce() -> T) -> T {
+    let depth = DEPTH.take();
+    let result = theirs();
+    DEPTH.set(depth);
+    result
 }
 
 /// Whether this thread is inside one of SQLite's calls to us.
@@ -617,12 +625,8 @@ pub struct Handler(Option<(*mut ffi::BusyHandler, ffi::BusyHandler)>);
 impl Handler {
     /// Whether the application wants to go on waiting. One without a handler does not.
     pub fn call(&self) -> bool {
-        // It may use other connections, switch to another fiber, or leave by a jump and never return.
-        let depth = DEPTH.take();
         // SAFETY: SQLite lets a file call this from its methods for as long as it is open.
-        let go_on = self.0.is_some_and(|(_, handler)| unsafe { (handler.call)(handler.argument) != 0 });
-        DEPTH.set(depth);
-        go_on
+        self.0.is_some_and(|(_, handler)| outside_calls(|| unsafe { (handler.call)(handler.argument) != 0 }))
     }
 
     /// Has SQLite pass on the busy error that `xLock(EXCLUSIVE)` is about to give, and not ask for that lock again and

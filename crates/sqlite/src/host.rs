@@ -15,7 +15,7 @@ use pagefold_format::{Key, Shape};
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager};
+use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager, SpareHook};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
 use crate::{exclusive, ffi, file, internals, running, scouting, trace, tripwire, values};
@@ -93,9 +93,17 @@ impl Host {
     pub fn with_prepared<T>(&self, sql: &[u8], visit: impl FnOnce(Statement<'_>) -> T) -> Option<T> {
         // SAFETY: the connection is open, and the query outlives the visit.
         unsafe {
-            let query = Query::prepare(self.api, self.db(), sql)?;
+            let query = self.preparing(|| Query::prepare(self.api, self.db(), sql))?;
             Some(visit(Statement::new(self.api, query.raw())))
         }
+    }
+
+    /// Prepares a statement of our own, for which SQLite calls any authorizer that the application has set.
+    fn preparing<T>(&self, prepare: impl FnOnce() -> T) -> T {
+        let (db, hook) = (self.db(), Internals::of(self.api).spare_hook(SpareHook::Authorizer));
+        // SAFETY: SQLite holds the connection's mutex.
+        let has_none = hook.is_some_and(|hook| unsafe { hook.has_ours(db) || hook.get(db)[0] == 0 });
+        if has_none { prepare() } else { file::outside_calls(prepare) }
     }
 
     /// Whether no statement or blob has been used on the connection since [`Statement::mark_connection`].
@@ -300,8 +308,18 @@ impl Host {
 
     /// Only for the trace callback, which may run statements, or for one that touches no file.
     pub fn execute(&self, sql: &CStr) {
-        // SAFETY: the connection is open.
-        unsafe { self.api.exec(self.db(), sql.as_ptr(), null_mut(), null_mut(), null_mut()) };
+        let (api, mut rest, mut code) = (self.api, sql.as_ptr(), ffi::OK);
+        // SAFETY: the connection is open, `rest` stays within the text, and each statement is ours alone.
+        unsafe {
+            while code == ffi::OK && *rest != 0 {
+                let mut statement = null_mut();
+                code = self.preparing(|| api.prepare_v2(self.db(), rest, -1, &mut statement, &mut rest));
+                if !statement.is_null() {
+                    while api.step(statement) == ffi::ROW {}
+                    code = api.finalize(statement);
+                }
+            }
+        }
     }
 
     pub fn log(&self, code: c_int, text: &str) {
@@ -453,9 +471,9 @@ impl Host {
             let sql = sql(&format!("\"{}\"", schema.name().to_string_lossy().replace('"', "\"\"")));
             let length = sql.len() as c_int;
             // SAFETY: the connection is open.
-            code = unsafe {
+            code = self.preparing(|| unsafe {
                 self.api.prepare_v2(self.db(), sql.as_ptr().cast(), length, &mut statement, null_mut())
-            };
+            });
         }
         (statement, code)
     }
@@ -475,7 +493,8 @@ impl Host {
         let (api, mut statement) = (self.api, null_mut());
         // SAFETY: the statement is ours alone. It touches no file, so it does not come back to this one.
         unsafe {
-            api.prepare_v2(self.db(), c"PRAGMA locking_mode".as_ptr(), -1, &mut statement, null_mut());
+            let sql = c"PRAGMA locking_mode".as_ptr();
+            self.preparing(|| api.prepare_v2(self.db(), sql, -1, &mut statement, null_mut()));
             let exclusive = !statement.is_null()
                 && trace::untold(api, self.db(), || api.step(statement)) == ffi::ROW
                 && optional(api.column_text(statement, 0)) == Some(c"exclusive");

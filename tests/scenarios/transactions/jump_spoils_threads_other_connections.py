@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Once a busy handler has been left by a jump, as by Ruby's `Timeout`, that thread's other connections save a failed
-transaction in part, and their busy timeout does not sleep.
+transaction in part, and their busy timeout does not sleep. So it is after a jump out of an authorizer.
 
 Cause: the thread still counted as inside a call of SQLite's to the extension, so its statements passed for the extension's own.
 The control makes no jump.
@@ -11,9 +11,9 @@ import signal
 import time
 
 from rig.applications import serve
-from rig.c_interface import Db, S, elsewhere, jump_out_of_wait
+from rig.c_interface import Db, S, elsewhere, jump_out_of_authorizer, jump_out_of_wait
 from rig.connections import attempt, failed
-from rig.script import CONTROL, need, verdict
+from rig.script import CONTROL, TMP, need, verdict
 
 os.environ["PAGEFOLD_TIMEOUT"] = "2"
 server = serve()
@@ -24,6 +24,7 @@ holder.execute("CREATE TABLE t(a)")
 holder.execute("BEGIN EXCLUSIVE")
 if not CONTROL:
     jump_out_of_wait(Db("other"), "BEGIN EXCLUSIVE")
+    jump_out_of_authorizer(Db("third"), f"ATTACH '{TMP}/local.db' AS local; CREATE TABLE local.t(a)")
 
 app = Db("shop", timeout=20_000)
 app.execute("BEGIN")
