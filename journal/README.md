@@ -246,3 +246,4 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Old data, the packages and the manual, tried as a user would](old-data-and-packages.md)
 - [Relays, the commit's way and large databases: what the whole suite and the trials found](after-the-redesigns.md)
 - [Large databases and the gateway, tried in pairs](trials-in-pairs.md)
+- [Relays, tried in pairs with the other parts](relays-in-pairs.md)

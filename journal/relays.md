@@ -111,7 +111,7 @@ A second outside check ran the simulation through relays on thousands of new see
 | **A writer began on a stale snapshot.** One seed showed it. | A server that has lost its lease keeps its trunks until its next tick, up to a second later. By then it had become the next owner's relay, and passed on what its own former relay sent. That one, which had been paused, added its old head to the new owner's decision. | A session on a trunk is bound to the owner that its relay is attached to. A wider check before each message would have left a race. |
 | All writers waited 1.4 s in calm. | A relay read the log again under a manifest, and a later fold had trimmed it. It took that for damage, and dropped its trunk while a lock's end was on the way. That happened 202 times in 2,000 seeds, five of them for a deleted pack. The first guess, a dismissed relay, was wrong. | What is missing counts as damage only if the store still has that manifest. |
 
-Seed 52567 also left a request waiting, once and before these cures. It did not do so again in 14 runs, so its cause is not known.
+Seed 52567 also left a request waiting, once and before these cures. It did not do so again in 14 runs. It was [later traced](relays-in-pairs.md#seed-52567) to the second fault.
 
 | what else was tried | outcome |
 | --- | --- |
