@@ -1,20 +1,22 @@
 # The old reproductions and other people's programs, on 0.2.0
 
 Each bug of 0.1.0 (aebd363) and of 5645dc8 was reported with a script. Those are kept outside this repository, and had not been run since the rules of
-[losses-by-rule.md](losses-by-rule.md) came in. No script showed a loss or a wrong answer. Reading why one of them still fails [found a new loss](bugs/jump-spoils-threads-other-connections.md), which is fixed.
+[losses-by-rule.md](losses-by-rule.md) came in. No script showed a loss or a wrong answer. Reading why one of them still fails [found two new losses](bugs/jump-spoils-threads-other-connections.md), which are fixed.
 
-All runs used the optimized debug build, on 32 cores under a load of 140 to 400.
+All runs used the optimized debug build, on 32 cores under a load of 40 to 400.
 
 | run | on | fixed | still show | unclear |
 | --- | --- | --- | --- | --- |
-| the 21 of aebd363 | d4e1351d with that fix | 14 | 1 | 6 |
+| the 21 of aebd363 | d4e1351d with the first of those fixes | 14 | 1 | 6 |
+| the 128 of 5645dc8 | the same | 119 | 0 | 9 |
+| the 21 of aebd363 | bc01d94c | 14 | 1 | 6 |
 | the 128 of 5645dc8 | the same | 119 | 0 | 9 |
 
 ## Those that still show
 
 | script | what happens |
 | --- | --- |
-| `hogs_are_billed_to_database` | The database had not moved after 25 s. The script needs five idle cores, and the two other servers had none of theirs. The owner reported 0.30 of a core, where the bug made that 0.7. [slow-parts.md](slow-parts.md) has this fault on an idle machine. |
+| `hogs_are_billed_to_database` | The database had not moved after 25 s. The old cause is gone: the owner reports 0.23 to 0.30 of a core, and not 0.7. We first blamed the loaded host. But on bc01d94c and an idle one, a run missed its fault and the next showed it: the other two servers had become relays, and the owner stayed overloaded. With `PAGEFOLD_RELAYS=0` the database moved after 5 s, in one run. **This is open.** |
 | `timeout_in_ruby_keeps_lock_for_good`, once its set-up is mended as below | Other writers go on. The connection that timed out gives I/O errors, which is the known issue `client/jump_ends_connection`. |
 
 ## Those that are unclear
@@ -33,8 +35,8 @@ A later change has taken each one's set-up away. Where that could be mended, a c
 
 ## Other people's programs
 
-`tests/programs/run` passed all 12 on the same build. On Pagefold nothing was lost or saved unasked. Of 320 operations, Django with a plain `BEGIN` failed 19 and TypeORM 32,
-where a local file failed 284 and 303. No other program failed any.
+`tests/programs/run` passed all 12 on the first build. On Pagefold nothing was lost or saved unasked. Of 320 operations, Django with a plain `BEGIN` failed 19 and TypeORM 32,
+where a local file failed 284 and 303. No other program failed any. On bc01d94c all 12 passed again, with 15 and 32.
 
 Those two read and then write with `writers=one`, and a process has to lose once before it waits for the lock. So they were run beside 0.1.0's server and extension, on d2688d14:
 
