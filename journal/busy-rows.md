@@ -70,7 +70,11 @@ The model had missed this, since its writers always foretell one.
 
 A writer whose busy timeout ran out in the line counted that as a loss. After two its ids waited for the log, and after four it had the database to itself. On one machine 220 writers then stood at the entry, and commits fell from 160 to 40 a second.
 
-The first try counted only one long wait in four. On the cell one write then took 74 s, since each retry went to the back of the line. Now the first counts, and gives a head start of 5 s there. After that one in four does.
+The first try counted only one long wait in four. On the cell one write then took 74 s, since each retry went to the back of the line. So the first came to count, and to give a head start of 5 s there.
+
+That was not enough on 500 machines, where the line stayed full for minutes. The head start was only for waiters that held nothing, and after two losses a writer locks all that it reads. So those went to the back again, and
+one reached four losses and stopped the database for 3 s. Now every retry has the head start, and long waits never count for more than the first loss. This has not run on real machines.
+If the retries alone outlast the busy timeout, nothing bounds how often one of them times out.
 
 ## Waiting aside
 

@@ -13,9 +13,6 @@ use crate::lock;
 const RETRY_WITHIN: Duration = Duration::from_secs(2);
 /// After this many losses in a row, other writers wait.
 const LOSSES_BEFORE_ALONE: u8 = 4;
-/// After the first loss, which gives a head start, so many long waits in vain count as one. The help that a loser gets from then on
-/// holds up all others, and so makes long lines longer (journal/busy-rows.md).
-const WAITS_FOR_A_LOSS: u8 = 4;
 const MOST_STATEMENTS: usize = 1024;
 /// A statement that leads to a write this often is taken for a writer's, and waits its turn.
 const ALWAYS: f32 = 0.92;
@@ -200,8 +197,6 @@ impl WritePredictor {
 #[derive(Clone, Default)]
 pub struct RetryState {
     losses: u8,
-    /// How often it has waited long and in vain since the last.
-    waits: u8,
     /// When the last was lost, and what it had said that it was for.
     last_loss: Option<(Instant, Purpose)>,
     /// Whether the last was too large to do beside others.
@@ -246,18 +241,15 @@ impl RetryState {
     pub fn lost(&mut self, purpose: Purpose, was_large: bool) {
         *self = Self {
             losses: self.losses.saturating_add(1),
-            waits: 0,
             last_loss: Some((Instant::now(), purpose)),
             was_large,
         };
     }
 
-    /// A write has stood in a line until a long busy timeout ran out.
+    /// A write has stood in a line until a long busy timeout ran out. That counts only as a first loss, which gives a head start.
+    /// The help for further losses holds up all others, and so makes long lines longer (journal/busy-rows.md).
     pub fn waited_in_vain(&mut self, purpose: Purpose) {
-        (self.waits, self.last_loss) = (self.waits + 1, Some((Instant::now(), purpose)));
-        if self.losses == 0 || self.waits == WAITS_FOR_A_LOSS {
-            self.lost(purpose, self.was_large);
-        }
+        (self.losses, self.last_loss) = (self.losses.max(1), Some((Instant::now(), purpose)));
     }
 
     /// A write has committed, or the application has given up on it.
@@ -271,13 +263,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn after_the_first_only_one_in_four_long_waits_counts_as_a_loss() {
+    fn long_waits_count_as_one_loss_however_many_they_are() {
         let (mut state, predictor) = (RetryState::default(), WritePredictor::default());
         let losses = [(); 8].map(|()| {
             state.waited_in_vain(Purpose::Write);
             state.begin(Purpose::Write, &predictor).unwrap().losses
         });
-        assert_eq!(losses, [1, 1, 1, 1, 2, 2, 2, 2]);
+        assert_eq!(losses, [1; 8]);
     }
 
     #[test]

@@ -44,7 +44,7 @@ impl Scheduler {
         }
         let (queued, losses) = self.writers.get(&id).map_or((None, 0), |it| (it.queued, it.losses));
         let is_empty_handed = queued.map_or_else(|| !self.holds_anything(id), |it| it.is_empty_handed);
-        let rank = self.rank(id, RETRY_HEAD_START * if is_empty_handed { losses.into() } else { 0 }, now);
+        let rank = self.rank(id, RETRY_HEAD_START * losses.into(), now);
         let passing =
             if ordered.is_some() { rank.strict() } else { rank.passing(self.seniority_among_waiters(), now) };
         let obstacles = self.locks.obstacles(id, locks, passing, |_| true);

@@ -115,7 +115,7 @@ pub mod rows {
     /// Or, if that is longer, for this many times as long as those who wait usually do.
     pub const WAITS_BEFORE_SENIORITY: u32 = 3;
     pub const LATEST_SENIORITY: Duration = Duration::from_secs(1);
-    /// The head start for each loss, of one who holds nothing. It may have stood in the same line for all of a busy timeout.
+    /// The head start for each loss. A retry may have stood in the same line for all of a busy timeout.
     pub const RETRY_HEAD_START: Duration = Duration::from_secs(5);
     /// How long a transaction takes, apart from its waits, is the average of about this many.
     pub const DURATION_MEMORY: u32 = 64;

@@ -104,12 +104,12 @@ fn only_the_earliest_among_rivals_keeps_free_rows_for_itself() {
 }
 
 #[test]
-fn a_retry_that_holds_nothing_goes_to_the_front_of_the_line() {
+fn a_retry_goes_to_the_front_of_the_line_even_if_it_has_locked_its_earlier_reads() {
     let mut db = Database::with(1..=2);
     assert_eq!([1, 2].map(|writer| db.lock(writer, 1..=1, Exclusive)), [Granted, Waiting]);
     db.pass(LEASE);
     db.retry(3, 1);
-    assert_eq!(db.lock(3, 1..=1, Exclusive), Waiting);
+    assert_eq!([db.lock(3, 8..=8, Shared), db.lock(3, 1..=1, Exclusive)], [Granted, Waiting]);
     db.roll_back(1);
     assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Waiting, Granted]);
 }
