@@ -23,6 +23,8 @@ const MOST_IN_LINES: usize = 4096;
 tokio::task_local! {
     /// The lines of the tenant whose chore this task is, and the place that it has while it is finding a database.
     static FINDER: (Arc<Chores>, RefCell<Option<(Charge, OwnedSemaphorePermit)>>);
+    /// The kind of chore that this task is, even if its tenant has no lines.
+    pub static KIND: Kind;
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -80,6 +82,11 @@ impl Chores {
         let full = || Refusal::Later("too many of this tenant's requests are waiting for a store".into());
         Ok((room.charge(1).ok_or_else(full)?, places))
     }
+}
+
+/// Whether this task is finding a database for a client that holds no reservation.
+pub fn is_plain_search() -> bool {
+    KIND.try_with(|kind| *kind == Kind::Finding).unwrap_or(false)
 }
 
 /// A request in the line for takeovers. If it only waits for another's, it needs no place there.

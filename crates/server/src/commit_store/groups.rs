@@ -18,6 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::commit_store::keys::{Key, Records, Upgrade};
 use crate::commit_store::log::Log;
+use crate::commit_store::lookups::Lookups;
 use crate::ownership::{Conditions, Leases, on_lease_thread, piggyback};
 
 /// In the list of groups, this precedes the URLs of one whose packs are in a cell of its own. A server that has not
@@ -90,6 +91,7 @@ pub struct Group {
     pub store: Arc<dyn CommitStore>,
     pub records: Records,
     pub leases: Leases,
+    pub lookups: Lookups,
     /// Where this server reaches it, if it is in etcd.
     pub urls: Vec<String>,
     /// Is set once it is known to hold no [runs](crate::provenance::identity) that were copied from another cluster.
@@ -127,6 +129,7 @@ impl Group {
             store,
             records,
             leases,
+            lookups: Lookups::default(),
             urls,
             has_own_runs,
             etcd,

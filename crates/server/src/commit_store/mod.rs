@@ -4,3 +4,4 @@ mod bustle;
 pub(crate) mod groups;
 pub(crate) mod keys;
 pub(crate) mod log;
+mod lookups;

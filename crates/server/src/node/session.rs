@@ -21,7 +21,7 @@ use super::Node;
 use super::continuity::Compared;
 use crate::access::authorization::{Authorization, Requester, Security, allow};
 use crate::access::caller::{Caller, PeerId};
-use crate::access::chores::{Kind, LineId};
+use crate::access::chores::{KIND, Kind, LineId};
 use crate::access::overload::{AdmissionQueue, Arrival, DatabaseQuota};
 use crate::access::sight::Bound;
 use crate::access::throttle::{give_way, measure};
@@ -531,7 +531,7 @@ impl ClientSession {
         let chore = async move {
             let tenant = requester.tenant.clone();
             // Boxed, so that a task is small for as long as it waits.
-            let work = async move { Box::pin(work(node, requester)).await };
+            let work = KIND.scope(line.0, async move { Box::pin(work(node, requester)).await });
             reply.send(match tenant.chores.clone() {
                 Some(chores) => chores.run(line, work).await,
                 None => work.await,

@@ -21,7 +21,7 @@ use super::lease::Verdict;
 use super::standby::Standby;
 use super::{Arrival, LeaseId, release_requests};
 use crate::access::authorization::{Requester, allow};
-use crate::access::chores::AwaitingTakeover;
+use crate::access::chores::{AwaitingTakeover, is_plain_search};
 use crate::commit_store::groups::{Group, Groups};
 use crate::commit_store::keys::Key;
 use crate::node::Node;
@@ -155,7 +155,12 @@ impl Node {
             {
                 return Ok(Destination::Owner(self.address.clone()));
             }
-            let ownership = OwnershipRecord::key(&group, database).get().await?.ok_or(Refusal::NoDatabase)?;
+            let key = OwnershipRecord::key(&group, database);
+            let ownership = match !chosen && is_plain_search() {
+                true => group.lookups.pace(key.get()).await,
+                false => key.get().await,
+            };
+            let ownership = ownership?.ok_or(Refusal::NoDatabase)?;
             let successor = match &ownership.state {
                 OwnershipState::Dropping => {
                     return self.finish_drop(&ownership.listing).await.and(Err(Refusal::NoDatabase));
