@@ -14,7 +14,24 @@ ours, and no failed transaction stayed failed. A handler that switched to anothe
 
 **Cost.** None that we know.
 
-SQLite also calls an application's authorizer for the few statements that the extension prepares itself. That was first left, since SQLite's own connection does not survive such a jump.
-But the thread's other connections do, and a trial showed the same loss on them. So the count is zero during those preparations too, if the connection may have an authorizer of the application's.
+## Other callbacks
 
-A hook that SQLite calls while such a statement *runs*, as a progress handler or a rollback hook, is not covered. No trial was made of a jump out of those.
+SQLite also calls the application for the few statements that the extension prepares and runs itself, and trials showed the same loss after a jump out of each callback that was tried.
+
+| Left by a jump | In the extension's |
+| --- | --- |
+| An authorizer | pragma after `ATTACH`, as it is prepared |
+| A progress handler | same pragma as it runs, or the probe for a trace callback |
+| A rollback hook | `ROLLBACK` of a failed transaction |
+
+**First fix.** The count was zero while we prepared a statement (d330d0ce). That covered only the authorizer. It can't be zero while the statement runs, since that is what marks it as ours.
+
+**Not chosen.** Taking each hook away for our statements needs SQLite's private memory, and a rollback hook has to hear of our rollback. A stack address can't prove a count stale, since the next call may come from deeper down.
+
+**Fix.** The count names the connection for which it holds (`calls.rs`), and is zero for every other. That replaces the first fix. A new connection clears a count that has its address:
+when the old one was closed after the jump, the next did get the same address, and had the same loss.
+
+**The connection that was left** keeps its count. After a jump out of the progress handler, its next failed transaction gave errors and saved nothing, with and without the fix.
+
+**Not covered.** The count stays if another thread opens a connection at the closed one's address, and hands it to this thread. With `PAGEFOLD_SQLITE_INTERNALS` at `off` or `never`, a jump out of the probe has the thread's statements
+taken for the probe until the next one. Trials of that saved nothing. No trial was made of a jump out of a commit hook, a log callback, a trace callback or a collation.

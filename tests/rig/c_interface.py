@@ -1,6 +1,7 @@
 """For scripts about single calls of SQLite's C interface, which they make through ctypes."""
 
 import ctypes as C
+import functools
 import os
 import sqlite3
 
@@ -44,6 +45,7 @@ def local(name, wal=True, **options):
 
 _JUMP = """
 #include <setjmp.h>
+#include <string.h>
 int sqlite3_busy_handler(), sqlite3_set_authorizer(), sqlite3_exec();
 static int leave(void *place, int calls) { longjmp(*(jmp_buf *) place, 1); }
 int jump(void *db, const char *sql) {
@@ -59,9 +61,30 @@ int jump_at_pragma(void *db, const char *sql) {
     sqlite3_set_authorizer(db, leave_at_pragma, &place);
     return sqlite3_exec(db, sql, 0L, 0L, 0L), 0;
 }
+void sqlite3_progress_handler(), *sqlite3_next_stmt();
+const char *sqlite3_sql();
+static jmp_buf outside;
+static const char *verb;
+static int leave_in_verb(void *db) {
+    const char *newest = sqlite3_sql(sqlite3_next_stmt(db, 0L));
+    return newest && !strncmp(newest, verb, strlen(verb)) ? leave(&outside, 0) : 0;
+}
+int jump_in_verb(void *db, const char *sql, const char *wanted) {
+    verb = wanted;
+    if (setjmp(outside)) return sqlite3_progress_handler(db, 0, 0L, 0L), 1;
+    sqlite3_progress_handler(db, 1, leave_in_verb, db);
+    return sqlite3_exec(db, sql, 0L, 0L, 0L), 0;
+}
+void *sqlite3_rollback_hook();
+int jump_at_rollback(void *db, const char *sql) {
+    if (setjmp(outside)) return sqlite3_rollback_hook(db, 0L, 0L), 1;
+    sqlite3_rollback_hook(db, leave, &outside);
+    return sqlite3_exec(db, sql, 0L, 0L, 0L), 0;
+}
 """
 
 
+@functools.cache
 def _jumps() -> C.CDLL:
     sh(f"cc -std=gnu17 -shared -fPIC -o {TMP}/jump.so -x c - -l:libsqlite3.so.0", input=_JUMP)
     return C.CDLL(f"{TMP}/jump.so")
@@ -70,6 +93,16 @@ def _jumps() -> C.CDLL:
 def jump_out_of_authorizer(db: "Db", sql: str) -> None:
     """Runs statements, and leaves the authorizer by `longjmp` at the first pragma. The connection can't be used again."""
     need(_jumps().jump_at_pragma(db.p, sql.encode()), "no pragma was prepared")
+
+
+def jump_out_of_progress_handler(db: "Db", sql: str, verb: str = "PRAGMA") -> None:
+    """Runs statements, and leaves the progress handler by `longjmp` in the first that has this verb, be it the extension's."""
+    need(_jumps().jump_in_verb(db.p, sql.encode(), verb.encode()), f"no {verb} ran")
+
+
+def jump_out_of_rollback_hook(db: "Db", sql: str) -> None:
+    """Runs statements, and leaves the rollback hook by `longjmp`."""
+    need(_jumps().jump_at_rollback(db.p, sql.encode()), "nothing was rolled back")
 
 
 def jump_out_of_wait(db: "Db", sql: str) -> None:

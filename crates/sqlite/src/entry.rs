@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use pagefold_client::Files;
 
 use crate::api::Api;
-use crate::file::guard;
+use crate::calls::guard;
 use crate::{ffi, fork, internals, local_open, too_late, trace, vfs};
 
 const OLDEST_SQLITE: c_int = 3_040_000;

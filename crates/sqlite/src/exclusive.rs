@@ -16,7 +16,8 @@ use arc_swap::ArcSwapOption;
 use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure};
 
 use crate::api::Api;
-use crate::file::{self, guard};
+use crate::calls::guard;
+use crate::file::{self};
 use crate::{attached, ffi};
 
 /// A file control of our own, which only a file with a listener answers.

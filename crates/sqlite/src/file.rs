@@ -2,13 +2,13 @@
 
 use std::cell::Cell;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
 use std::sync::{Mutex, TryLockError};
 
 use pagefold_callbacks::{Event, Failure, HostView, Recovery, StatementView};
 
 use crate::api::{Api, optional};
+use crate::calls::{guard, is_applications_statement, outside_calls};
 use crate::database::Database;
 use crate::host::{Host, Schema, Statement};
 use crate::journal::Journal;
@@ -106,36 +106,8 @@ pub unsafe fn last_started<'a>(file: *mut ffi::File) -> Option<&'a LastStarted> 
 }
 
 thread_local! {
-    /// How many of SQLite's calls to us this thread is inside. See also [`outside_calls`].
-    static DEPTH: Cell<u32> = const { Cell::new(0) };
     /// A pager's way into its busy handler, and what that was before [`Handler::decline_once`].
     static DECLINED: Cell<Handler> = const { Cell::new(Handler(None)) };
-}
-
-/// Runs `call`, and answers `on_panic` rather than unwind into C.
-pub fn guard(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
-    let outer = DEPTH.replace(DEPTH.get() + 1);
-    let code = catch_unwind(AssertUnwindSafe(|| pagefold_client::on_enough_stack(call))).unwrap_or(on_panic);
-    DEPTH.set(outer);
-    code
-}
-
-/// Runs code of the application's, which may use other connections, switch to another fiber, or leave by a jump and never return.
-pub fn outside_calls<T>(theirs: impl FnOnce() -> T) -> T {
-    let depth = DEPTH.take();
-    let result = theirs();
-    DEPTH.set(depth);
-    result
-}
-
-/// Whether this thread is inside one of SQLite's calls to us.
-pub fn is_inside_call() -> bool {
-    DEPTH.get() > 0
-}
-
-/// For the trace callback: whether it is being told of a statement that we are not running ourselves.
-pub fn is_applications_statement() -> bool {
-    DEPTH.get() == 1
 }
 
 /// Runs one of SQLite's calls on an open file that holds a `T`.
@@ -206,10 +178,11 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     // SAFETY: the caller passes an open file.
     let Some(cell) = (unsafe { as_database(file) }) else { return };
     // A foreign key's action is announced just like the start of its statement.
-    let is_nested = || statement.is_in_routine() || DEPTH.get() == 1 && is_in_profile_callback(cell);
+    let is_nested =
+        || statement.is_in_routine() || is_applications_statement() && is_in_profile_callback(cell);
     let event = if event == Event::Start && is_nested() { Event::NestedStart } else { event };
     // A statement of our own may start while one that was busy is still inside `sqlite3_step`.
-    if event == Event::Start && DEPTH.get() == 1 {
+    if event == Event::Start && is_applications_statement() {
         clear_the_way(cell, statement);
     }
     if event == Event::Start {
@@ -223,7 +196,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         return statement.finish();
     }
     let (recovery, Some(host)) = (database.hear(event, statement), database.host) else { return };
-    let is_applications = event == Event::Start && DEPTH.get() == 1;
+    let is_applications = event == Event::Start && is_applications_statement();
     let recovery = recovery.or_else(|| is_applications.then(|| database.stop_if_lock_is_lost(statement))?);
     let recovery =
         recovery.or_else(|| is_applications.then(|| database.stop_if_lock_is_refused(statement))?);
@@ -347,7 +320,7 @@ fn lower_exclusive_lock(cell: &Mutex<Database>, host: &Host, ended: Statement<'_
 
 /// Learns whether the local files that commit before ours have journals, after a statement that may have changed that.
 fn look_at_journals(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) {
-    let is_idle = DEPTH.get() == 1 && host.autocommit() && host.running().next().is_none();
+    let is_idle = is_applications_statement() && host.autocommit() && host.running().next().is_none();
     let is_attach = || ended.has_verb(&["attach"]);
     if is_idle && (is_attach() || ended.is_pragma("journal_mode")) && host.has_main_file() {
         let have_journals = host.earlier_files().all(|file| file.is_off_after("") == Some(false));
@@ -569,7 +542,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                 unread = database.host.filter(|_| database.connection.is_unread());
                 Ok(())
             });
-            unread.map(|host| host.run_pragma("schema_version"));
+            unread.map(|host| outside_calls(|| host.run_pragma("schema_version")));
         }
         if operation == ffi::FCNTL_PRAGMA
             && let Some(code) = refusal_of_pragma(file, &mut *argument.cast())

@@ -15,10 +15,10 @@ use pagefold_format::{Key, Shape};
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager, SpareHook};
+use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
-use crate::{exclusive, ffi, file, internals, running, scouting, trace, tripwire, values};
+use crate::{calls, exclusive, ffi, file, internals, running, scouting, trace, tripwire, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
@@ -93,17 +93,15 @@ impl Host {
     pub fn with_prepared<T>(&self, sql: &[u8], visit: impl FnOnce(Statement<'_>) -> T) -> Option<T> {
         // SAFETY: the connection is open, and the query outlives the visit.
         unsafe {
-            let query = self.preparing(|| Query::prepare(self.api, self.db(), sql))?;
+            let query = Query::prepare(self.api, self.db_for_statement(), sql)?;
             Some(visit(Statement::new(self.api, query.raw())))
         }
     }
 
-    /// Prepares a statement of our own, for which SQLite calls any authorizer that the application has set.
-    fn preparing<T>(&self, prepare: impl FnOnce() -> T) -> T {
-        let (db, hook) = (self.db(), Internals::of(self.api).spare_hook(SpareHook::Authorizer));
-        // SAFETY: SQLite holds the connection's mutex.
-        let has_none = hook.is_some_and(|hook| unsafe { hook.has_ours(db) || hook.get(db)[0] == 0 });
-        if has_none { prepare() } else { file::outside_calls(prepare) }
+    /// The connection, for a statement of our own.
+    fn db_for_statement(&self) -> *mut ffi::Db {
+        calls::note_own_statement(self.db());
+        self.db()
     }
 
     /// Whether no statement or blob has been used on the connection since [`Statement::mark_connection`].
@@ -308,18 +306,8 @@ impl Host {
 
     /// Only for the trace callback, which may run statements, or for one that touches no file.
     pub fn execute(&self, sql: &CStr) {
-        let (api, mut rest, mut code) = (self.api, sql.as_ptr(), ffi::OK);
-        // SAFETY: the connection is open, `rest` stays within the text, and each statement is ours alone.
-        unsafe {
-            while code == ffi::OK && *rest != 0 {
-                let mut statement = null_mut();
-                code = self.preparing(|| api.prepare_v2(self.db(), rest, -1, &mut statement, &mut rest));
-                if !statement.is_null() {
-                    while api.step(statement) == ffi::ROW {}
-                    code = api.finalize(statement);
-                }
-            }
-        }
+        // SAFETY: the connection is open.
+        unsafe { self.api.exec(self.db_for_statement(), sql.as_ptr(), null_mut(), null_mut(), null_mut()) };
     }
 
     pub fn log(&self, code: c_int, text: &str) {
@@ -471,9 +459,15 @@ impl Host {
             let sql = sql(&format!("\"{}\"", schema.name().to_string_lossy().replace('"', "\"\"")));
             let length = sql.len() as c_int;
             // SAFETY: the connection is open.
-            code = self.preparing(|| unsafe {
-                self.api.prepare_v2(self.db(), sql.as_ptr().cast(), length, &mut statement, null_mut())
-            });
+            code = unsafe {
+                self.api.prepare_v2(
+                    self.db_for_statement(),
+                    sql.as_ptr().cast(),
+                    length,
+                    &mut statement,
+                    null_mut(),
+                )
+            };
         }
         (statement, code)
     }
@@ -493,8 +487,13 @@ impl Host {
         let (api, mut statement) = (self.api, null_mut());
         // SAFETY: the statement is ours alone. It touches no file, so it does not come back to this one.
         unsafe {
-            let sql = c"PRAGMA locking_mode".as_ptr();
-            self.preparing(|| api.prepare_v2(self.db(), sql, -1, &mut statement, null_mut()));
+            api.prepare_v2(
+                self.db_for_statement(),
+                c"PRAGMA locking_mode".as_ptr(),
+                -1,
+                &mut statement,
+                null_mut(),
+            );
             let exclusive = !statement.is_null()
                 && trace::untold(api, self.db(), || api.step(statement)) == ffi::ROW
                 && optional(api.column_text(statement, 0)) == Some(c"exclusive");
@@ -791,7 +790,10 @@ impl Statement<'_> {
     /// Resets it, and says whether that has succeeded. Only if it was busy, or if SQLite is about to do the same.
     pub fn reset(self) -> bool {
         // SAFETY: the statement exists, and is not inside `sqlite3_step`.
-        unsafe { self.api.reset(self.raw) == ffi::OK }
+        unsafe {
+            calls::note_own_statement(self.api.db_handle(self.raw));
+            self.api.reset(self.raw) == ffi::OK
+        }
     }
 
     /// Steps it past its remaining rows, in the same place. SQLite's reset then returns any error.

@@ -13,8 +13,8 @@ use pagefold_client::{Files, Place};
 
 use crate::alias;
 use crate::api::Api;
+use crate::calls::guard;
 use crate::ffi::{self, Vfs};
-use crate::file::guard;
 
 /// Version 3 of `sqlite3_vfs`, as far as we need it.
 #[repr(C)]

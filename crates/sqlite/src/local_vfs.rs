@@ -9,8 +9,9 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use crate::api::Api;
+use crate::calls::guard;
 use crate::ffi::{self, Vfs};
-use crate::file::{self, guard};
+use crate::file::{self};
 use crate::{busy_handler, super_journal};
 
 type Delete = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int) -> c_int;

@@ -15,14 +15,15 @@ use std::{mem, ptr};
 use pagefold_callbacks::{Event, HostView, StatementView, sql};
 
 use crate::api::Api;
-use crate::file::guard;
 use crate::host::{self, Host, Statement};
 use crate::internals::{Hook, Internals};
 use crate::running::LastStarted;
-use crate::{ffi, file, tripwire};
+use crate::{calls, ffi, file, tripwire};
 
 /// The events that we always listen to.
 const EVENTS: c_uint = ffi::TRACE_STMT | ffi::TRACE_PROFILE;
+/// Those that come with a statement.
+const STATEMENT_EVENTS: c_uint = EVENTS | ffi::TRACE_ROW;
 
 /// What each relay passes its events on to: the address of a SQLite's table, and an application's callback.
 ///
@@ -53,6 +54,7 @@ pub fn listen_to_new_connections(api: Api) {
 }
 
 unsafe extern "C" fn on_open(db: *mut ffi::Db, _: *mut *mut c_char, routines: *const c_void) -> c_int {
+    calls::note_new_connection(db);
     // SAFETY: SQLite passes a new connection and its table.
     unsafe { Api::new(routines).inspect(|api| listen(*api, db, false)) };
     ffi::OK
@@ -199,10 +201,9 @@ unsafe extern "C" fn relay<const INDEX: usize>(
     // SAFETY: these are the arguments that SQLite would have given to either callback.
     unsafe {
         // Our own statements are kept out of the application's log.
-        if !file::is_inside_call() {
-            Api::new(api).inspect(|api| {
-                watch(*api, kind, raw, || pass_on(*api, theirs, kind, context, raw, detail));
-            });
+        let is_ours = |api: &Api| kind & STATEMENT_EVENTS != 0 && calls::is_inside_call(api.db_handle(raw));
+        if let Some(api) = Api::new(api).filter(|api| !is_ours(api)) {
+            watch(api, kind, raw, || pass_on(api, theirs, kind, context, raw, detail));
         }
         on_trace(kind, api, raw, detail)
     }
@@ -212,7 +213,7 @@ unsafe extern "C" fn relay<const INDEX: usize>(
 ///
 /// It may turn tracing off meanwhile, or open a blob, and SQLite's cache may have all that it needs. Only the counts show that.
 unsafe fn watch(api: Api, kind: c_uint, raw: *mut c_void, callback: impl FnOnce()) {
-    if kind & (EVENTS | ffi::TRACE_ROW) == 0 {
+    if kind & STATEMENT_EVENTS == 0 {
         return callback();
     }
     // SAFETY: these events come with a statement, and SQLite holds its connection's mutex.
@@ -297,7 +298,7 @@ unsafe extern "C" fn on_trace(
 
 /// Tells a connection's files of something. If that panics, they may have missed it, and so can't be used again.
 unsafe fn contain(api: Api, db: *mut ffi::Db, tell: impl FnOnce()) {
-    let code = guard(ffi::IOERR, || {
+    let code = calls::guard_callback(db, ffi::IOERR, || {
         tell();
         ffi::OK
     });

@@ -16,7 +16,7 @@ use crate::api::Api;
 use crate::database::Database;
 use crate::host::{self, Statement};
 use crate::internals::{self, Internals, SpareHook};
-use crate::{ffi, file, trace};
+use crate::{calls, ffi, file, trace};
 
 /// The one address of our handler. A function may have several.
 static OURS: unsafe extern "C" fn(*mut c_void) -> c_int = on_progress;
@@ -105,8 +105,8 @@ unsafe fn listen_again(api: Api, db: *mut ffi::Db) {
 }
 
 unsafe fn tell(api: Api, db: *mut ffi::Db, mut news: impl FnMut(&mut Database)) {
-    if !file::is_inside_call() {
-        file::guard(ffi::OK, || {
+    if !calls::is_inside_call(db) {
+        calls::guard_callback(db, ffi::OK, || {
             // SAFETY: SQLite holds the connection's mutex.
             let databases =
                 unsafe { host::files(api, db).filter_map(|it| file::as_database(it)?.try_lock().ok()) };

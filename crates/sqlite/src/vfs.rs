@@ -10,8 +10,9 @@ use pagefold_callbacks::Failure;
 use pagefold_client::{Files, Writers};
 
 use crate::api::{Api, optional};
+use crate::calls::guard;
 use crate::ffi::{self, Vfs};
-use crate::file::{self, guard};
+use crate::file::{self};
 use crate::open::{self, Parameters};
 use crate::{alias, listed, local_vfs, super_journal};
 

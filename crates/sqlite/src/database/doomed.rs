@@ -6,8 +6,9 @@ use pagefold_callbacks::{During, Failure, HostView, OwnBegin, Recovery, Statemen
 use pagefold_client::Error;
 
 use super::Database;
+use crate::calls::is_applications_statement;
 use crate::ffi;
-use crate::file::{Contents, is_applications_statement};
+use crate::file::Contents;
 use crate::hearing::UNHEARD_TRANSACTION;
 use crate::host::{Host, Statement};
 use crate::locking::Named;

@@ -3,8 +3,8 @@
 use pagefold_callbacks::{Failure, StatementView};
 
 use super::Database;
+use crate::calls::is_applications_statement;
 use crate::ffi;
-use crate::file::is_applications_statement;
 use crate::host::{Host, Statement};
 
 const NOT_AS_SAVED: &str =

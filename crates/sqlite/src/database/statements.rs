@@ -5,7 +5,8 @@ use pagefold_client::{Error, Obstacle, Purpose, Statements, Writers, may_show_se
 
 use super::Database;
 use crate::attached::PADDED;
-use crate::file::{Contents, is_applications_statement};
+use crate::calls::is_applications_statement;
+use crate::file::Contents;
 use crate::hearing;
 use crate::host::{Host, Statement};
 use crate::{ffi, obstacle, purpose, runtime};
