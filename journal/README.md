@@ -179,6 +179,8 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Where the time goes on the whole fleet](where-the-time-goes.md)
 - [Rehearsals for the whole fleet](rehearsals.md)
 - [A quick log and a quick machine for the busiest database](quick-log.md)
+- [The large run](the-large-run.md)
+- [Lookups in a slow group](lookups-in-a-slow-group.md)
 
 ## Backups, recovery and regions
 

@@ -136,6 +136,8 @@ so **the run does not show that the planner would now find one,** nor what eithe
 
 The fleet carries its load, and no longer collapses: an overloaded owner now makes up to 1,700 commits a second, where it made 640. The median storage machine was 31% busy, and 198 collections freed 2 GB.
 
+![Throughput and latency in each second of the steady run](fleet-steady.svg)
+
 **The p99 limits of 48 and 190 ms were missed by far,** chiefly through the busiest database. It had 345,000 slow requests, and the next had 4,600. It takes 70% of the largest machine, about half of that outside the server. Whenever its log slowed down or its host took
 time away, it fell seconds behind, and needed up to 50 s to catch up. That happened four times in five minutes. Even the median second had p99s of 61 and 197 ms; 114 of the 300 met the limit for reads, and 147 that for writes.
 
