@@ -54,7 +54,7 @@ The cluster was healthy 27 s after its start, and the load took 240 s. The runs 
 | 80,000 for 100 s, with loose ids in the ten busiest | **45,307** | 10% | 31 s; 60 s | 31 s; 65 s | 671; 0 |
 
 After the fifth run **all 4,000 databases passed their checks,** in 149 s, and held what had been acknowledged. The sixth had only its answers checked. All 64,779 reads of the past that were answered were right, and 702 failed with an error.
-Collection ran throughout, and freed 11.6 GB in the second run. Nearly all aborts are refusals for overload or for an outage. Random keys were not run.
+Collection ran, and freed 11.6 GB in the second run. Nearly all aborts are refusals for overload or for an outage. Random keys were not run.
 
 One more run never began, since its starting time had passed. Some of the benchmark's attempts to open a database failed while its group was unwell.
 
@@ -79,7 +79,7 @@ Once, a writer that had timed out again and again was given the whole database, 
 ### A group that stayed down
 
 From 205 s into the second run, group 9 hardly served while any load was offered. Hosts were taking 40 to 58% of two of its three voters, and its leader was full. It was healthy after the load had ended,
-and failed again 97 s into the fifth run. Its 190 databases then held the applications' threads, so **one slow group in 21 slowed the whole fleet.**
+and failed again 97 s into the fifth run. Its databases, some 190, then held the applications' threads, so **one slow group in 21 slowed the whole fleet.**
 [Clients' lookups](lookups-in-a-slow-group.md) probably kept it down. They are now held back, which has not run on these machines either.
 
 Until then the fifth run carried its 40,000. In its median second, the databases other than the busiest had p99s of 92 and 295 ms.
