@@ -2,6 +2,135 @@
 
 [docs/benchmarks.md](../docs/benchmarks.md) has the current figures. This page has the comparisons between commits, newest first.
 
+## 0.2.0 as a whole
+
+The manual's figures are of 6edebf71, but for the run at 21 GB, which is of d4e1351d. Later fixes were not measured. Both it and aebd363 were built by their own `scripts/build-optimized`, with [a profile that applies](optimized-builds.md#a-profile-that-was-ignored).
+918622f was a plain build, under its own driver. The host withheld 0.3 to 104 s of processor time in each series, of two to seven minutes. 60 GB of memory were touched beforehand, since new memory seemed to bring such waits.
+
+Misses come first. A figure is a median of three, unless it says otherwise.
+
+| | goal | measured |
+| --- | --- | --- |
+| `hot`, of `READ COMMITTED` | 1.1 | **1.02** |
+| its serial time, µs | 50 | **52**: 50, 52 and 54, at 11,150, 10,670 and 9,671 a second under `scripts/bench-commit` |
+| `fleet`'s server side, of aebd363's | 0.75 | **1.08** |
+| the owner's core at 5,900 a second | 60% | **64%** |
+| the longest write when that owner is paused, s | 1.5 | **3.9** |
+| faults within their bounds, one run | 15 of 18 | **11**, and one did not end |
+| served in overload, one run at twice the best and not three times | 0.85 | 0.91, but **0.37** with a busy timeout of 100 ms |
+| the longest write when the owner is killed, s | 1.5 | 0.68 |
+| the longest read when a relay is killed; paused, ms | 100 | 32; 88 |
+| one database on eight cores, within the limits | 5,900 | met, in runs of only 6 s |
+| `hot` with `AUTOINCREMENT`, of aebd363's, at 50 MB | 1.4 | 1.47 |
+| `light`, a second | 18,000 | 20,105, 21,226 and **8,870**. We don't know what slowed the third. |
+| `saas-queues`, of `READ COMMITTED` | 0.6 | 1.57, or 1.01 of its trial |
+| the longest wait with no fault, one run of 265 s and not 600, s | 0.25 | 0.23 |
+| Django with ids for each table, of PostgreSQL | 0.8 | 0.88 and 0.90 |
+| busy among 200 processes, one run | 0.5% | 0.29 and 0.37% |
+| `bench-orders --through loop` | 570 | 948 |
+| no setting: busy at 4 requests a second, one run of 265 s | 0.3% | 0.09 and 0% |
+| no setting: busy bookings; in new processes | 1%; 6% | 0.52%, but 1.71 once; 4.0% at most |
+| the longest write beside `DROP INDEX`, one run, s | 1 | 0.037 |
+| the gateway: µs added; reads a second | 500; 20,000 | 242; 27,532 |
+
+The paused owner cost about the whole pause in all three runs, where [earlier ones](backlogs.md#a-paused-owner-with-seven-relays) had 1.3 to 1.9 s. Those had a fixed number of relays and a new cluster. These let the planner choose, and each came some 15 s after a killed owner. The cause was not looked for.
+
+The faults came from an outside driver, as in [slow-parts.md](slow-parts.md), at 2,300 a second on three machines of one core. They ran in two halves, beside the steady run, the quiet sites, the overload and the index, each on cores of its own but on one disk.
+
+| the longest wait, s | |
+| --- | --- |
+| within bounds | killed owner 0.48; one hog 0.25; four 0.21; killed leader 0.41; paused leader 0.74; its disk at 1 s 0.54; paused OSD 0.39; paused S3 gateway 0.08; lost packets 0.98; surge 0.82; crowd 0.47 |
+| over 1 s | paused owner 1.23; deaf 1.02; mute 1.33; deaf machine 1.21; the leader's disk at 100 ms 1.83; a replaced machine 1.12 |
+
+**The rolling restart had printed nothing when its half was stopped at 425 s.** The other half had ended at 273 s, so it may have hung. That half's answers were therefore not replayed. The other's and the steady run's were, with none wrong.
+
+Not measured on this commit: anything at 11 GB, whose generator ran out of time; the bytes that a batch keeps; the fill of pages; relays for 300 s; and aborts in the other scenarios and generated mixes.
+
+## The manual's figures before that
+
+The figures are of a build from before 0.1.0, unless a later one is named. [The journal](benchmark-runs.md) names the commits. Except in the last section, clients and servers shared one virtual machine with 32 cores and 128 GiB. Each database had three replicas, with fsync.
+A round trip of 1 ms was added to every link, except in `fleet`. PostgreSQL has the number of clients with which it did best.
+
+The runs are short and vary, so each is shown. A p99 is the time within which 99% of requests ended, with their waits and retries. An abort is an attempt
+that got a busy error and had to be run again.
+
+### One busy database, beside PostgreSQL
+
+In `hot`, 200 processes make, pay, edit and cancel bookings in one database of 200 MB, with no pause. The others are [standard workloads](../benchmarks/workloads/README.md#standard-workloads).
+Pagefold gives the isolation of `SERIALIZABLE`. `READ COMMITTED` is PostgreSQL's default.
+
+```sh
+cargo build --release
+optimized=$(scripts/build-optimized)/pagefold
+sudo PAGEFOLD=$optimized scripts/bench-standard hot --seconds 6 --trial 1.5
+sudo PAGEFOLD=$optimized scripts/bench-standard "saas-queues --ids=loose" --seconds 3 --trial 1.5
+sudo scripts/bench-standard "tpcc-rowids --ids=ordered" saas sysbench --seconds 3 --warmup 4 --trial 0.7
+```
+
+| commits a second | Pagefold | its most aborts | `READ COMMITTED` | `SERIALIZABLE` |
+| --- | --- | --- | --- | --- |
+| `hot` | 12,412, 12,604, 13,267 | 0.0% | 12,308, 12,537, 12,207 | 10,238, 10,505, 10,640 |
+| `saas-queues`, with loose ids | 10,875, 11,419, 11,396 | 0.0% | 8,806, 9,399, 8,912 | 3,725, 3,044, 2,145 |
+| `tpcc-rowids`, with ordered ids | 1,011, 1,125, 1,209 | 1.5% | 1,009, 1,015, 966 | 676, 704, 703 |
+| `saas` | 1,603, 1,593, 1,593 | 0.0% | 7,393, 7,465, 7,106 | 2,193, 2,147, 2,198 |
+| `sysbench` | 300, 312, 316 | 8.4% | 3,841, 4,062, 3,986 | 177, 176, 179 |
+
+The first two rows are of a later build, made with a profile as the packages are. A plain build makes a tenth less in `hot`. The clients of both systems share one layout of addresses.
+A lone writer of `hot` makes about 100 commits a second. With `--beside-leader`, which has no delay between the owner and etcd's leader, 200 made 13,075, 13,040 and 13,439 beside `READ COMMITTED`'s 12,635, 12,434 and 12,844.
+
+**PostgreSQL's default level is faster in `saas` and `sysbench`,** by up to 13 times. Some [other mixes](../benchmarks/workloads/README.md#other-mixes) do worse with 200 clients than with 16, and
+those with a full-text index can lose over a third of their attempts after a plain `BEGIN`. [journal/jams.md](jams.md#where-it-stands) has those runs.
+
+### Many databases
+
+In `fleet`, 300 processes offer 19,200 transactions a second to 400 databases, of which a few are far busier than the rest. Three in four only read. History goes to Ceph.
+
+```sh
+target/release/pagefold bench fleet --databases 400 --mb 10 --threads 4 --rate 19200 --keys random,autoincrement
+```
+
+In ten runs, five on one cluster for each kind of key, the p99 was 3 to 4 ms for reads and 32 to 96 ms for writes. A transaction took 560 to 590 µs of the clients' processor time,
+and 430 to 530 of the servers', etcd's and Ceph's. That leaves the machine little to spare: on one whose host took 8 to 18 of its cores away, every run fell behind. These runs had [a trial change of the sequencer](server-cost.md#tried-and-not-kept), which showed no gain in `hot`.
+
+**This release costs the servers about a seventh more than 0.1.0,** for a reason that [is not known](notices-and-new-processes.md#where-it-stands). These runs had builds with a profile and packs in a folder, and counted 8 s after 8.
+
+| | 0.1.0 | this release |
+| --- | --- | --- |
+| the servers' and etcd's µs | 512, 456, 425 | 522, 548, 517 |
+| p99 of reads, ms | 307, 6, 4 | 9, 6, 8 |
+| p99 of writes, ms | 393, 43, 46 | 38, 49, 76 |
+
+### Orders through an ORM
+
+With the framework's own transactions and `ids loose --exact`, Pagefold makes about three quarters of PostgreSQL's rate. These are medians of three runs of 5 s,
+with 32 processes and no retries, from a later build without link-time optimization. [The journal](few-busy-errors.md#beside-postgresql) has the method.
+
+| orders a second | Pagefold | busy | PostgreSQL |
+| --- | --- | --- | --- |
+| Django | 470 | 0.15% | 615 |
+| SQLAlchemy's ORM | 580 | 0.03% | 746 |
+| Knex | 831 | 0.10% | 1,138 |
+| better-sqlite3, with a bare `BEGIN` that awaits and so takes the lock | **65** | 0% | 1,381 |
+
+In the next table, 200 Python processes place [orders of one to five items](../benchmarks/workloads/README.md#through-real-orms) in one database, with no pause.
+With a [repeatable function](../docs/frameworks.md#repeatable-functions), writers run side by side and an aborted transaction is run again. With any other function, or the middleware, they take turns under a lock.
+The two ORMs ran at the same time.
+
+```sh
+sudo scripts/far scripts/bench-orders django --warmup 2 --seconds 4 --ids ordered    # or sqlalchemy, and the options in the table
+```
+
+| orders a second | options | Django | SQLAlchemy |
+| --- | --- | --- | --- |
+| a repeatable function | `--ids loose` | 1,172 | 763 |
+| a repeatable function | `--ids ordered` | 531 | 803 |
+| a repeatable function | `--ids exact` | **57, 51** | **45, 44** |
+| any other function, in a later run on one server | `--through transaction` | **37** | |
+| the middleware | `--through middleware` | 28 | 25 |
+
+At most 0.5% of the attempts of repeatable functions were aborted. Exact ids make inserts into one table commit in line, which is slow when each transaction inserts a different number of rows.
+[transactions.md](../docs/transactions.md#ids) says when an application can choose the others.
+
 ## What has changed since 23cab19
 
 Two comparisons asked whether the changes of design since 23cab19 cost speed. Each alternated the two commits on a virtual machine with 32 AMD EPYC cores
@@ -356,5 +485,5 @@ with 1.7 and 1.6%.
 
 ## The commits behind the manual's figures
 
-The manual names no commits. Until 0.2.0 is measured as a whole, its figures are of 5645dc8, with these exceptions: the rows `hot` and `saas-queues` and the one later run of `fleet` are of e512f36a,
+Before 0.2.0 was measured as a whole, the manual's figures were of 5645dc8, with these exceptions: the rows `hot` and `saas-queues` and the one later run of `fleet` are of e512f36a,
 the lone writer and the three runs of `fleet` that catch up are of 450b43d9, and the frameworks' own transactions are of f854fcd6.

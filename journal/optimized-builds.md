@@ -46,4 +46,4 @@ The two scripts differed. Since 10769674 only the second build had line tables. 
 So the packages, and that series, had been built without the profile's help. Both builds now have the same settings. Nothing tests that, since a test would take two release builds.
 
 That may not be all. A later series without link-time optimization kept both clusters up, on a host that withheld 450 s of processor time in 182 s. The servers took 511, 441 and 371 µs for aebd363's 474, 370 and 329, and etcd 206, 177 and 154 for 163, 111 and 129.
-A profile of the servers was as flat as before, so no code was changed. [benchmark-runs.md](benchmark-runs.md) has the figures with a profile that applies.
+A profile of the servers was as flat as before, so no code was changed. With a profile that applies, the server side is [1.08 of aebd363's](benchmark-runs.md#020-as-a-whole), and the rest is spread over the reactors and the log's thread. So the ignored profile explains about half at most.

@@ -52,13 +52,15 @@ with the epoch, the manifest and the trim. It was not built, because [the log ha
 
 ## How far from the floors it is now
 
-These are of builds with a profile, from [notices-and-new-processes.md](notices-and-new-processes.md). `hot` ran on a disturbed host.
+These are of 6edebf71 with a profile, from [the runs of 0.2.0](benchmark-runs.md#020-as-a-whole).
 
 | for each transaction | now | floor | times the floor |
 | --- | ---: | ---: | ---: |
-| `hot`: a transaction's time beside etcd's leader, ms | 15.3 | [6.9](commit-pipeline.md#the-roofline) | 2.2 |
-| `hot`: client, µs | 870 to 950 | 140 | 6 to 7 |
-| `fleet`: client, µs | 600 | 125 | 5 |
-| `fleet`: page servers, µs | 365 | 45 | 8 |
-| `fleet`: etcd, µs | 157 | 7 | 22 |
-| `fleet`: round trips of new processes | 2.4 | 1.5 | 1.6 |
+| `hot`: a transaction's time, from 200 writers' rate, ms | 16.5 | [6.9](commit-pipeline.md#the-roofline) | 2.4 |
+| `hot`: serial time, µs | 52 | 35, as under `light` | 1.5 |
+| `hot`: client, µs | 780 to 850 | 140 | 6 |
+| `hot`: round trips | 4.5 | 2 to 3 | 1.5 to 2.3 |
+| `fleet`: client, µs | 582 | 125 | 5 |
+| `fleet`: page servers, µs | 321 | 45 | 7 |
+| `fleet`: etcd, µs | 148 | 7 | 21 |
+| `fleet`: round trips of new processes | 2.3 | 1.5 | 1.6 |
