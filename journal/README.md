@@ -1,7 +1,7 @@
 # The journal
 
 Why things are as they are, what was tried instead, and what went wrong. An entry describes the code and the figures of its own day.
-[The manual](../README.md#the-manual) has today's. The bugs have [an index of their own](bugs/README.md).
+[The manual](../README.md#the-manual) has today's. [Where 0.2.0 stands](where-0.2.0-stands.md) has what is open, and each goal with its figure. The bugs have [an index of their own](bugs/README.md).
 
 Add a new entry to its subject below. If it replaces an older decision, mark that one.
 
@@ -240,6 +240,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [The fault check: what it is built on, and what it found](fault-check.md)
 - [Checking the promises](promise-check.md)
 - [The last checks of the promises](last-checks.md)
+- [Where 0.2.0 stands](where-0.2.0-stands.md)
 - [Running the tests side by side](test-suite.md)
 - [What independent checks found](audit.md)
 - [Checking the new features under faults](checking-features.md)

@@ -16,7 +16,7 @@ The checker speaks the protocol by hand and names no version, and such a client 
 - The same code finds the owner. So each fault that was meant for the owner, in `check` and `check-features`, hit one of the three servers at random. `check-habits` asks `pagefold info`, and was not affected.
 
 So we ran a *mended* copy too. No limit, timing, workload or checker differs in it. It names a version, can use TLS, has relays answer its probe, and bears a thread that ends while it is being frozen.
-With it all 57 are caught. Nobody else has read that copy.
+With it all 57 are caught. One other has since read its changes, and found no check weakened.
 
 ## The runs
 
