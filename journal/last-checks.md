@@ -2,9 +2,10 @@
 
 These were made by someone who wrote none of the code that they check. The checkers are those of [promise-check.md](promise-check.md), which are kept outside this repository.
 
-**No run lost a commit or gave a wrong row. Two found one bug,** in which [a relay that takes over hides digests](bugs/relay-takes-over-without-digests.md). It is fixed.
+**No run lost a commit or gave a wrong row.** Two found one bug, in which [a relay that takes over hides digests](bugs/relay-takes-over-without-digests.md), which is fixed.
+**On [the final code](#the-final-code) promise 4 was broken twice, and that is open:** a good version was refused once, and an expired time was answered once.
 
-All ran on release builds without LTO, on 32 cores under a load of 100 to 1,200. A round then made about a quarter of the commits that it did on aebd363. We did not look whether any database reached the 200 a second at which
+The earlier ones ran on release builds without LTO, on 32 cores under a load of 100 to 1,200. A round then made about a quarter of the commits that it did on aebd363. We did not look whether any database reached the 200 a second at which
 [the quick log](quick-log.md) begins. The previous release was an optimized debug build of aebd363.
 
 ## The checker had stopped aiming at the owner
@@ -58,6 +59,36 @@ Of the 16 scenarios of scale, on d4e1351d, 13 were met. They want a quiet machin
 Of the 21 reproductions of aebd363's bugs 17 were fixed, three could not reach their faults, and `hogs_are_billed_to_database` showed, [as in the other run](reproductions-on-0.2.0.md).
 
 Some first tries failed in their set-up. `cold`, the waiters and the hogs lacked `pagefold-bench`, and three reproductions lacked test code that has moved. The three unclear ones were tried twice.
+
+## The final code
+
+These were ordinary release builds, with all rounds of a set side by side on 32 cores. The first set is of 31648981, under a load of up to 400. The second is of 9f00c884, which is the final code, and adds only
+[the count of calls for each connection](bugs/jump-spoils-threads-other-connections.md#other-callbacks). It repeats the rounds that had not got started. `check` took turns with SQLite 3.40.1, 3.44.0 and 3.55.0, and upgraded from aebd363.
+
+| run | on 31648981 | on 9f00c884 |
+| --- | --- | --- |
+| `check`, its 13 rounds with the index of 3 GB; seeds 123464 and 143461 | All held. Its `doctor` caught 56 of 57, as above. | Eleven held. **`moves` and `ceph` failed,** as below. |
+| mended, with TLS: nine rounds; seed 256201 | All held. | not run |
+| mended, with relays: nine rounds; seeds 760943 and 597660 | Seven held, and `doctor` caught 57 of 57. `ceph` was busy as it made its tables, and `lock` made too few commits. | `ceph` and `lock` held. `doctor` ran out of time. |
+| `check-features`, mended | All four held, but the self-test of `promotion` caught 58 of 61. | All held, with 61 of 61. |
+| `check-habits`, mended | Three held. **`once` failed,** as below. | All four held. |
+| the fault check with relays, without and with TLS | Both were busy as they made their tables, and checked nothing. | The first kept all. **The second failed,** as below. |
+| the 16 scenarios of scale | All were met. | not run |
+| the reproductions of aebd363 | 17 fixed, 3 unclear, and `hogs_are_billed_to_database` shows. | not run |
+| those of 5645dc8 | 123 fixed, and 5 unclear. | not run |
+| `tests/programs/run`; the README's `demo` in a new clone | 12 of 12; passed | not run |
+| `.ci/run` in a new clone | not run | Passed in 16 min 46 s, beside a release build. |
+
+| failure | what we found |
+| --- | --- |
+| `ceph`: in a fork, commit 100 read other rows than the replay | **The checker guessed wrong.** A client was killed with two commits under way, and one of them became version 66, which nobody read. The replay took the later. The answer's hash is exactly that of the rows with the earlier one, and the replay's is that with the later. The rest of that fork was not replayed. |
+| `moves`: opening a version gave `SQLITE_CANTOPEN` after 40 ms | **Open.** The version had been acknowledged 5.5 s before, and a server's restart was just ending. The record has no reason, and it was not reproduced. |
+| the fault check, seed 521744: a time was answered 28 s later, with a window of 20 s and a grace of 5 | **Open.** No other check flagged that read. All servers' dates had been stepped back shortly before, which probably kept the window longer. |
+| `once`: `transaction(fn)` was twice busy before its timeout, and had called nothing | It was 11 s after an outage, and readers were still busy for seconds. That fits the rule which turns a crowd of threads away, but the record has no reason. |
+
+A rolling restart under load had [not ended in its time](benchmark-runs.md#020-as-a-whole) on 6edebf71. On 9f00c884 it ended after 105 s, with a longest wait of 2.3 s and all 65,175 commits right in the replay.
+
+A first `.ci/run` of d4e1351d was stopped, since other builds starved it: of the tests that had ended, 213 passed and 18 failed or timed out. All of them passed on e9d2beb6 and 9f00c884.
 
 ## A holder that is busy in an outage
 

@@ -6,6 +6,7 @@
 | --- | --- |
 | **Without our package, Knex's `await trx.commit()` succeeds though a fault has failed the commit.** | A script. It does so on a local file too. [Twelve attempts](bugs/knex-alone-confirms-lost-commit.md) failed or were ruled out. |
 | After a `longjmp` out of a callback, a thread that is handed a connection at a closed one's address may save a failed transaction in part. | [Only from reading.](bugs/jump-spoils-threads-other-connections.md#other-callbacks) |
+| An expired time was answered 8 s after the window's end, soon after all servers' dates had been stepped back. And a good version was once refused beside a restart. | [Once each,](last-checks.md#the-final-code) on the final code. Both break promise 4, and neither gave a wrong row. |
 | 31 bookings were missing once, in an early run with relays. | It has not recurred. A check that began too early would explain it, and [that is not proved](relays-in-pairs.md). |
 
 The last trials found and fixed three more: [jumps out of callbacks](bugs/jump-spoils-threads-other-connections.md), [a gateway that answered while its SQL still ran](trials-in-pairs.md), and [a fork that did not verify](bugs/relay-takes-over-without-digests.md).
@@ -20,7 +21,7 @@ The figures are of 6edebf71, and [benchmark-runs.md](benchmark-runs.md#020-as-a-
 | the p99 is normal after a rack's loss | 15 s | never, even at 40,000 a second |
 | the longest write when the owner is paused | 1.5 s | 3.9 s, for a cause that is not known |
 | the owner's core at 5,900 a second | 60% | 64% |
-| faults within their bounds | 15 of 18, and none over 3.5 s | 11. The longest wait was 1.8 s, but the rolling restart did not end in its time. |
+| faults within their bounds | 15 of 18, and none over 3.5 s | 11. The longest wait was 1.8 s. The rolling restart did not end in its time, and later had one of 2.3 s. |
 | served in overload, of the best | 0.85 at three times | At twice: 0.91, and 0.37 with a busy timeout of 100 ms. |
 | the longest wait in ten minutes with no fault | 0.25 s | 0.33 s, *earlier*. It was 0.23 in 265 s. |
 | `hot`, of `READ COMMITTED` | 1.1 | 1.02 |
@@ -30,7 +31,7 @@ The figures are of 6edebf71, and [benchmark-runs.md](benchmark-runs.md#020-as-a-
 | 20 GB under the busiest database's load | 5,900 a second | [3,685](large-databases.md#the-run-at-full-size), with every answer right, *earlier* |
 | aborts in every mix | 5% | [6 to 22%](few-busy-errors.md#rows-and-then-a-full-text-index) in one mix with new processes, *earlier* |
 | SQLAlchemy and Node, of PostgreSQL | 0.8 | [0.78 and 0.73](few-busy-errors.md#beside-postgresql), *earlier* |
-| the suite in a new clone | 15 min | SUITE |
+| the suite in a new clone | 15 min | 16 min 46 s |
 | no driver stays stuck after a failure | | Laravel on PHP 8.2, Ruby after `Timeout` and some Python programs that never roll back [still do](failed-stays-failed.md). |
 | the gateway stops SQL at its time limit | | [One long call of a function](gateway.md) can't be stopped. |
 
