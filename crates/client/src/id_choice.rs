@@ -4,9 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use pagefold_protocol::admin::{self, ExactTables, Manage};
-use pagefold_protocol::{Answer, Ids, ProtocolVersion, Setting};
+use pagefold_protocol::{Answer, Ids, Setting};
 
-use crate::net::Remote;
 use crate::{Admin, Error};
 
 /// It is written as it follows `pagefold set NAME ids`, such as `loose --exact orders,invoices`.
@@ -59,12 +58,10 @@ impl fmt::Display for IdChoice {
 impl Admin {
     /// What is promised of a database's ids.
     pub fn ids(&self, name: &str) -> Result<IdChoice, Error> {
-        let (ids, network) = (self.settings(name)?.ids, &self.client.process()?.network);
-        let version = || Remote::open(network, &name.parse()?, false, |remote, _| Ok(remote.version()));
+        let ids = self.settings(name)?.ids;
         let exact = match (ids == Ids::Loose).then(|| self.manage(name, Manage::ExactTables)) {
             None => ExactTables::default(),
             Some(Ok(Answer::Admin(admin::Answer::ExactTables(exact)))) => exact,
-            Some(Err(Error::Unavailable(_))) if version()? < ProtocolVersion::V7 => ExactTables::default(),
             Some(answer) => return Err(answer.err().unwrap_or_else(Error::unexpected_answer)),
         };
         Ok(IdChoice { ids, exact })

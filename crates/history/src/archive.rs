@@ -81,12 +81,6 @@ pub struct Options {
     pub may_prove: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether every server can read the layers that came with protocol version 5.
     pub may_reshape: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// Whether every server keeps the times that writers' clocks have disputed, which came with protocol version 7.
-    pub may_dispute: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// Whether every server knows of the notes of puts, which came with protocol version 7.
-    pub may_note_puts: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// Whether every server can read a large commit that keeps deltas, which came with protocol version 7.
-    pub may_stage_deltas: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Where each database lives. The pack store must have been given the same.
     pub locator: Locator,
     /// Whether a commit group's cell was added after this server started, so that it can't find the packs there.
@@ -116,9 +110,6 @@ impl Default for Options {
             clock: Arc::new(SystemClock),
             may_prove: Arc::new(|| true),
             may_reshape: Arc::new(|| true),
-            may_dispute: Arc::new(|| true),
-            may_note_puts: Arc::new(|| true),
-            may_stage_deltas: Arc::new(|| true),
             locator: Locator::default(),
             is_out_of_reach: Arc::new(|_| false),
             last_restart: Arc::new(|_| Box::pin(async { None })),

@@ -39,9 +39,7 @@ pub(crate) struct PutNotes {
 impl PutNotes {
     /// `None` if no put can be late, or not every server knows of notes.
     pub fn of(history: &History) -> Option<Self> {
-        let archive = &history.archive;
-        (archive.packs.store.may_put_late() && (archive.options.may_note_puts)())
-            .then(|| Self::reading(history))
+        history.archive.packs.store.may_put_late().then(|| Self::reading(history))
     }
 
     /// For a purge. A relay leaves notes whatever the store is.

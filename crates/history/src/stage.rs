@@ -82,7 +82,7 @@ impl Staging {
 
     /// Keeps a page that differs little from the base's as a delta. The commit's record must then change no staged page again.
     pub fn with_deltas(self) -> Self {
-        Self { keeps_deltas: (self.history.archive.options.may_stage_deltas)(), ..self }
+        Self { keeps_deltas: true, ..self }
     }
 
     /// Takes some of those out of the checksum again. The commit's record must free them.

@@ -56,7 +56,7 @@ pub struct Identity {
     pub address: String,
     /// Whether its commit store is embedded, so that it has no peers.
     pub is_alone: bool,
-    /// Always false. It would have a client of version 6 use servers that are too old to say who they are.
+    /// Always false. It only keeps its place in the message.
     pub admits_nameless: bool,
     /// Whether its commit store has any of the client's servers, or why it can't tell.
     pub knows_any: Result<bool, String>,

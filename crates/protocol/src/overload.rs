@@ -7,6 +7,5 @@ use std::time::Duration;
 pub const OVERLOAD_IS_TOLD_AFTER: Duration = Duration::from_millis(250);
 
 /// For this long after a refusal, one request of that process may wait in the database's line without another. That goes for
-/// readers and for writers apart. The process must then send `GiveUp` for any that runs out of time, even a reader's. Version 6
-/// refused every request that had waited.
+/// readers and for writers apart. The process must then send `GiveUp` for any that runs out of time, even a reader's.
 pub const OVERLOAD_IS_REPEATED: Duration = Duration::from_secs(2);

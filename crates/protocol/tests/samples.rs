@@ -7,13 +7,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error, StrDeserializer};
 
-const VERSIONS: [ProtocolVersion; 6] = [
+const VERSIONS: [ProtocolVersion; 7] = [
     ProtocolVersion::V2,
     ProtocolVersion::V3,
     ProtocolVersion::V4,
     ProtocolVersion::V5,
     ProtocolVersion::V6,
     ProtocolVersion::V7,
+    ProtocolVersion::V8,
 ];
 
 fn frames<T: Serialize + DeserializeOwned>(version: u8, kind: &str) -> Vec<T> {
@@ -54,22 +55,22 @@ fn variants_after<T: DeserializeOwned>(last: &str) -> Vec<String> {
 
 /// The tests above then see to it that `version.rs` lists it.
 #[test]
-fn every_variant_that_version_6_lacks_has_a_sample() {
-    let samples = ["request", "response"].map(|kind| pagefold_samples::text(7, kind)).concat();
+fn every_variant_that_version_7_lacks_has_a_sample() {
+    let samples = ["request", "response"].map(|kind| pagefold_samples::text(8, kind)).concat();
     let new = [
-        variants_after::<Request>("Counted"),
-        variants_after::<Answer>("Stopwatch"),
-        variants_after::<Refusal>("ReadOnly"),
+        variants_after::<Request>("CompareVia"),
+        variants_after::<Answer>("Relays"),
+        variants_after::<Refusal>("Detached"),
         variants_after::<Crowding>("Log"),
         variants_after::<At>("Version"),
         variants_after::<Setting>("SecureDelete"),
         variants_after::<Ids>("Ordered"),
         variants_after::<Validation>("Columns"),
-        variants_after::<transaction::Request>("CommitBy"),
+        variants_after::<transaction::Request>("StageFrees"),
         variants_after::<transaction::Answer>("Expired"),
         variants_after::<transaction::AbortReason>("WrongIds"),
         variants_after::<transaction::Want>("Protection"),
-        variants_after::<transaction::HeldLock>("Nothing"),
+        variants_after::<transaction::HeldLock>("Endable"),
         variants_after::<protection::Indexing>("Finishing"),
         variants_after::<conditions::Base>("InUse"),
         variants_after::<identity::Comparison>("Diverged"),
@@ -78,9 +79,9 @@ fn every_variant_that_version_6_lacks_has_a_sample() {
         variants_after::<rows::MaxRowid>("AtMost"),
         variants_after::<tree::Action>("Merge"),
         variants_after::<tree::Projection>("Columns"),
-        variants_after::<admin::Cluster>("AnnounceCopy"),
-        variants_after::<admin::Manage>("Region"),
-        variants_after::<admin::Answer>("Present"),
+        variants_after::<admin::Cluster>("Relays"),
+        variants_after::<admin::Manage>("Locks"),
+        variants_after::<admin::Answer>("Locks"),
         variants_after::<admin::Destination>("Candidate"),
         variants_after::<audit::Inquiry>("Gaps"),
         variants_after::<audit::Finding>("Gaps"),
@@ -93,11 +94,12 @@ fn every_variant_that_version_6_lacks_has_a_sample() {
         variants_after::<feed::Content>("Delta"),
         variants_after::<storage::Request>("ForgetStoppedServers"),
         variants_after::<storage::Retirement>("Reopen"),
-        variants_after::<region::Request>("FreeLost"),
-        variants_after::<region::Answer>("Promoted"),
+        variants_after::<region::Request>("Farewell"),
+        variants_after::<region::Answer>("Attested"),
         variants_after::<region::Change>("ForgetFollower"),
         variants_after::<region::Step>("Fork"),
         variants_after::<region::Promotion>("Partial"),
+        variants_after::<locks::Request>("SetIdleLimit"),
         variants_after::<recovery::Dropped>("Clear"),
         variants_after::<recovery::Request>("IsExpected"),
         variants_after::<recovery::Answer>("Expected"),
@@ -105,25 +107,11 @@ fn every_variant_that_version_6_lacks_has_a_sample() {
         variants_after::<recovery::Condition>("Destroyed"),
     ];
     for variant in new.concat() {
-        assert!(samples.contains(&format!("\"{variant}\"")), "crates/samples/version-7 has no {variant}");
-    }
-}
-
-#[test]
-fn every_refusal_can_be_told_to_an_old_client() {
-    let responses = VERSIONS.into_iter().flat_map(|version| frames::<Response>(version.0, "response"));
-    for refusal in responses.filter_map(Result::err) {
-        assert_eq!(refusal.for_version(ProtocolVersion::OLDEST).since(), ProtocolVersion::OLDEST);
+        assert!(samples.contains(&format!("\"{variant}\"")), "crates/samples/version-8 has no {variant}");
     }
 }
 
 #[test]
 fn the_greeting_keeps_its_bytes() {
-    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x07");
-}
-
-#[test]
-fn a_client_that_knows_no_relays_is_sent_to_the_owner_by_one_that_is_detached() {
-    assert_eq!(Refusal::Detached.for_version(ProtocolVersion::V6), Refusal::NotOwner);
-    assert_eq!(Refusal::Detached.for_version(ProtocolVersion::V7), Refusal::Detached);
+    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x08");
 }

@@ -311,6 +311,11 @@ fn one_that_version_6_made_is_recovered_and_added_to() {
     recover_and_add_to("backup-of-version-6");
 }
 
+#[test]
+fn one_that_version_7_made_is_recovered_and_added_to() {
+    recover_and_add_to("backup-of-version-7");
+}
+
 /// No server of this release serves their commands, but with an old server those could still write to the place.
 #[test]
 fn it_has_the_fences_at_which_versions_3_and_4_refuse_to_back_up() {

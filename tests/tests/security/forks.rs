@@ -241,7 +241,7 @@ fn a_fork_hides_its_past_on_whichever_server_of_a_replicated_cluster_owns_it() {
 
 /// Serves one of the folders that `upgrade/make_samples.py` had each earlier release make, with any data that it has.
 fn old_forks(folder: &str) -> impl Iterator<Item = Guarded> {
-    [4, 5, 6].into_iter().map(move |version| {
+    [4, 5, 6, 7].into_iter().map(move |version| {
         let keys = Keys::new();
         let mut pagefold = Pagefold::serve_with(&[&keys.option("--token-keys", "trusted")]);
         pagefold.stop();

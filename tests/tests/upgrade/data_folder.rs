@@ -9,7 +9,7 @@ use crate::rolling::wait_until_upgraded;
 use crate::{SHUT_OUT, assert_cannot_start, is_upgraded};
 
 /// The protocol versions whose folders are checked in.
-const VERSIONS: [u8; 5] = [2, 3, 4, 5, 6];
+const VERSIONS: [u8; 6] = [2, 3, 4, 5, 6, 7];
 
 /// Serves the folder that a version left, and returns what should be in it.
 fn serve_old_folder(version: u8) -> (Pagefold, Value) {
@@ -83,7 +83,7 @@ fn an_old_folder_keeps_its_history_through_writes_folds_and_a_restart() {
 
 #[test]
 fn an_old_folder_keeps_its_settings_holds_digests_and_dropped_databases() {
-    for (pagefold, expected) in [3, 4, 5, 6].map(serve_old_folder) {
+    for (pagefold, expected) in [3, 4, 5, 6, 7].map(serve_old_folder) {
         assert!(pagefold.command(&["info", "shop"]).contains("loose"));
         assert!(pagefold.command(&["hold", "shop"]).contains("2500"));
         let digest = expected["databases"]["shop"]["log"][0]["digest"].as_str().unwrap();

@@ -47,12 +47,15 @@ fn row_commits(server: &Pagefold, name: &str) -> u64 {
 }
 
 #[test]
-fn clients_before_version_6_are_told_to_upgrade_in_words_that_they_show() {
+fn clients_before_version_7_are_told_to_upgrade_in_words_that_they_show() {
     const IDENTITY: [u8; 2] = [0, 3];
     const INVALID: [u8; 2] = [1, 7];
     let server = Pagefold::serve();
-    for (version, opening) in OPENINGS {
-        let (unasked, answer) = exchange(&server, opening);
+    // Later versions may say the same as version 4, after their own greeting.
+    let opening_of = |version: u8| [&OPENINGS[2].1[..26], &[version], &OPENINGS[2].1[27..]].concat();
+    let recorded = OPENINGS.map(|(version, opening)| (version, opening.to_vec()));
+    for (version, opening) in recorded.into_iter().chain([(6, opening_of(6))]) {
+        let (unasked, answer) = exchange(&server, &opening);
         let words = String::from_utf8_lossy(&answer);
         assert!(
             answer.starts_with(&INVALID) && words.contains(&format!("protocol version {version},")),
@@ -68,10 +71,8 @@ fn clients_before_version_6_are_told_to_upgrade_in_words_that_they_show() {
     }
     assert!(!server.command(&["list"]).contains("shop"));
 
-    let mut opening = OPENINGS[2].1.to_vec();
-    opening[26] = 6;
-    exchange(&server, &opening);
-    assert!(server.command(&["list"]).contains("shop"), "the same bytes are served under version 6");
+    exchange(&server, &opening_of(7));
+    assert!(server.command(&["list"]).contains("shop"), "the same bytes are served under version 7");
 }
 
 pagefold_tests::test_previous_release!(

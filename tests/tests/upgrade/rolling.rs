@@ -242,21 +242,21 @@ fn an_unfinished_upgrade_of_the_previous_release_keeps_this_one_out_until_its_ol
     previous: Release,
 ) {
     let stores = Stores::start();
-    stores.report_as(5, 1, still_reporting());
+    stores.report_as(6, 1, still_reporting());
     let mut old = stores.serve(&previous, 0);
     let mut load = MixedLoad::start(&previous, &old.url, &["shop"]);
-    let waits_for_version_5 = |server: &Pagefold| {
+    let waits_for_version_6 = |server: &Pagefold| {
         let status = server.client(&previous.binary).arg("status").output().unwrap();
         String::from_utf8(status.stdout).unwrap().contains("upgrade")
     };
-    assert_cannot_start_beside(&stores, 5);
-    assert!(waits_for_version_5(&old), "the attempt has shut version 5 out");
+    assert_cannot_start_beside(&stores, 6);
+    assert!(waits_for_version_6(&old), "the attempt has shut version 6 out");
     load.progress();
 
     // The previous release would wait an hour for a server that has crashed.
-    stores.report_as(5, 1, SystemTime::now() - Duration::from_secs(60));
+    stores.report_as(6, 1, SystemTime::now() - Duration::from_secs(60));
     let new = stores.serve(&Release::current(), 1);
-    wait_until("version 5 is shut out", || !waits_for_version_5(&old));
+    wait_until("version 6 is shut out", || !waits_for_version_6(&old));
     old.kill();
     old.start();
     load.progress();

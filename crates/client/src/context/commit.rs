@@ -10,7 +10,6 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use pagefold_format::{PageNo, PageSet, Timestamp, Version};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::conditions::Conditions;
 use pagefold_protocol::rows::MOST_RANGES;
 use pagefold_protocol::stopwatch::{Dated, Reading};
@@ -319,7 +318,7 @@ impl TransactionContext<'_> {
         let mut deadline =
             network.deadline().with_work(network.timeout.saturating_mul(parts_cut_off(file, plan)));
         let request = match self.read_stopwatch(attempt.snapshot, &mut deadline) {
-            Ok((told, reading)) if self.session.remote.version() >= ProtocolVersion::V7 => {
+            Ok((told, reading)) => {
                 // After the stopwatch, so that a pause in between only makes the date less exact.
                 let date = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
                 let dated = Dated {
@@ -330,7 +329,6 @@ impl TransactionContext<'_> {
                 };
                 Request::CommitDated(commit, conditions.into(), reading.after(*life), dated)
             }
-            Ok((_, reading)) => Request::CommitBy(commit, conditions.into(), reading.after(*life)),
             Err(error) => return Ok(Outcome::Failed(error)),
         };
         let sent = Instant::now();
@@ -361,7 +359,7 @@ impl TransactionContext<'_> {
                 return Ok((told, told.after(heard.elapsed())));
             }
             deadline.check(|| "the owner has not shown its stopwatch".into())?;
-            // Any answer brings it, except that a server of 0.1.0 leaves it out for a claim.
+            // Any answer brings it.
             self.session.remote.ask_until(&Request::Changed(snapshot, snapshot), deadline)?;
         }
     }

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use pagefold_format::{CommitId, PageNo, PageSet, Version};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::protection::{Indexing, MOST_FREED_BYTES, Protection};
 use pagefold_protocol::transaction::{AbortReason, Answer, Batch, Request, Snapshot};
 use pagefold_transaction::{
@@ -68,7 +67,6 @@ impl TransactionContext<'_> {
             self.session.prediction(statement, |it| std::mem::take(&mut it.needs_its_table));
         if (if recipe.is_lone { may_be_lone } else { protection.may_spare })
             && !protection.keeps_tables
-            && (!recipe.is_drop || self.session.remote.version() >= ProtocolVersion::V7)
             && file.could_spare(recipe.table)
             && !protection.trees.used.contains(recipe.table.0)
             && !file.trees_of_rows().used.contains(recipe.table.0)

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::transaction::HeldLock;
-use pagefold_protocol::{Handle, ProtocolVersion, Request, transaction};
+use pagefold_protocol::{Handle, Request, transaction};
 
 use super::background;
 use super::confidence::Confidence;
@@ -274,7 +274,7 @@ impl Heartbeat {
             HeldLock::Predicate { .. } => {
                 HeldLock::Predicate { unconfirmed: unconfirmed.unwrap_or_default() }
             }
-            HeldLock::Exclusive(name) if link.version >= ProtocolVersion::V7 => {
+            HeldLock::Exclusive(name) => {
                 let idle = kept_lock.hold.idle_if_endable(asked);
                 idle.map_or(kept_lock.claim, |idle| HeldLock::Endable(name, idle))
             }

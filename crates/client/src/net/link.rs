@@ -187,7 +187,7 @@ impl Link {
         request: &Request<impl Step>,
         is_replaced: &dyn Fn() -> bool,
     ) -> Result<usize, FrameError> {
-        let frame = self.encode(id, request)?;
+        let frame = frame::encode(id, request)?;
         self.write(&frame, Departure::Now, is_replaced);
         Ok(frame.len())
     }
@@ -198,22 +198,15 @@ impl Link {
     }
 
     pub fn tell_all_by(&self, requests: impl Iterator<Item = Request>, departure: Departure) {
-        let frames = requests.flat_map(|it| self.encode(frame::ONE_WAY, &it).expect("it fits in a frame"));
+        let frames = requests.flat_map(|it| frame::encode(frame::ONE_WAY, &it).expect("it fits in a frame"));
         self.write(&Vec::from_iter(frames), departure, &|| false);
     }
 
     /// Sends one of any size, and returns its length.
     pub fn tell(&self, request: &Request<impl Step>, departure: Departure) -> Result<usize, FrameError> {
-        let frame = self.encode(frame::ONE_WAY, request)?;
+        let frame = frame::encode(frame::ONE_WAY, request)?;
         self.write(&frame, departure, &|| false);
         Ok(frame.len())
-    }
-
-    fn encode(&self, id: u32, request: &Request<impl Step>) -> Result<Vec<u8>, FrameError> {
-        match (self.version < request.since()).then(|| request.in_older_words()).flatten() {
-            Some(older) => frame::encode(id, &older),
-            None => frame::encode(id, request),
-        }
     }
 
     fn write(&self, frames: &[u8], departure: Departure, is_replaced: &dyn Fn() -> bool) {

@@ -37,7 +37,7 @@ impl Question {
                 let link = ready!(network.poll_link(&self.server));
                 network.note_contact(&self.server, link.is_ok(), deadline);
                 let (link, request) = (link?, request());
-                if request.oldest_server() > link.version {
+                if request.since() > link.version {
                     return Poll::Ready(Ok(Err(link.too_old())));
                 }
                 unsent.insert(Call::send(link, None, &request, &|| false).map_err(|error| error.to_string())?)

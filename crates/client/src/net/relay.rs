@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use pagefold_protocol::placement::ListedRelay;
-use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Request, Response};
+use pagefold_protocol::{Answer, Refusal, Request, Response};
 
 use super::call::{Call, Progress};
 use super::link::Link;
@@ -109,7 +109,7 @@ impl Relay {
         let until = Instant::now() + TO_PREPARE;
         let link = loop {
             match network.poll_link(&self.listed.address) {
-                Poll::Ready(Ok(link)) if link.version >= ProtocolVersion::V7 => break link,
+                Poll::Ready(Ok(link)) => break link,
                 Poll::Pending if Instant::now() < until => {}
                 _ => return Condition::Down,
             }

@@ -139,10 +139,6 @@ impl Writers<'_> {
         let (source, read_after) =
             (writer.machine.map_or(Source::Local, Source::Writer), count_before(now, writer.told.elapsed()));
         let testimony = Testimony { source, earliest, latest, read_after };
-        if !(archive.options.may_dispute)() {
-            let lead = testimony.compare(now, &mut archive.witnesses.confirmations.lock())?;
-            return Some(Disagreement { lead, is_disputed: false });
-        }
         let is_agreed = || archive.trusted_clock().has_majority() && !archive.trusted_clock().is_suspected();
         let Ledger { judge, logged } = &mut self.0.timeline.lock().ledger;
         let outcome =
@@ -199,9 +195,7 @@ impl Writers<'_> {
 
     /// In a mirror, takes the source's.
     pub(crate) async fn adopt(&self, times: Vec<Misdated>) -> Result<(), Error> {
-        if (self.0.archive.options.may_dispute)() {
-            self.0.timeline.lock().ledger.judge.adopt(times);
-        }
+        self.0.timeline.lock().ledger.judge.adopt(times);
         if self.are_unsaved() { self.0.publish(|_| ()).await } else { Ok(()) }
     }
 

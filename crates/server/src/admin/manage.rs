@@ -331,17 +331,11 @@ impl Node {
                 history.times().set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
             }
             Manage::TrustDates(from, to) => {
-                self.require_upgrade(pagefold_protocol::ProtocolVersion::V7, "trust-dates").await?;
                 let was_disputed = Writers(history).overrule(from, to).await.map_err(refusal::of)?;
                 let outcome = if was_disputed { "is no longer disputed" } else { "was not disputed" };
                 admin::Answer::Described(format!("{outcome} between those times")).into()
             }
-            Manage::Locks(request) => {
-                if let locks::Request::SetIdleLimit(_) = request {
-                    self.require_upgrade(pagefold_protocol::ProtocolVersion::V7, "set idle-lock").await?;
-                }
-                admin::Answer::Locks(owner.answer_about_locks(request).await?).into()
-            }
+            Manage::Locks(request) => admin::Answer::Locks(owner.answer_about_locks(request).await?).into(),
             Manage::Validation => admin::Answer::Validation(owner.validation()).into(),
             Manage::Settings => admin::Answer::Settings(owner.settings()).into(),
             Manage::Set(setting) => {
@@ -349,10 +343,7 @@ impl Node {
                 owner.set(setting).await.map(|()| Answer::Done)?
             }
             Manage::ExactTables => admin::Answer::ExactTables(owner.exact_tables()).into(),
-            Manage::SetExactTables(names) => {
-                self.require_upgrade(pagefold_protocol::ProtocolVersion::V7, "set ids loose --exact").await?;
-                owner.set_exact_tables(&names).await.map(|()| Answer::Done)?
-            }
+            Manage::SetExactTables(names) => owner.set_exact_tables(&names).await.map(|()| Answer::Done)?,
             // A tenant must not be able to put its load where it harms others.
             Manage::Move(_) | Manage::Unassign if !requester.grant.databases.is_everything() => {
                 return Err(denied("moving a database needs a token for all databases, *"));

@@ -125,26 +125,19 @@ impl Node {
         let own_clock = options.clock.clone();
         let logged_fork =
             Actions::new(groups.clone(), packs.clone(), move || own_clock.wall()).into_logged_fork();
-        let (known, upgrade) = (groups.clone(), groups.upgrade());
+        let known = groups.clone();
         let restarts = Arc::<Restarts>::default();
         let (watched, restarted) = (restarts.clone(), groups.clone());
         let last_restart = move |id| {
             let (restarts, group) = (watched.clone(), restarted.known(id));
             async move { restarts.last(&*group?).await }.boxed()
         };
-        let upgraded = groups.upgrade();
         let options = Options {
-            may_stage_deltas: {
-                let upgrade = upgrade.clone();
-                Arc::new(move || upgrade.is_complete(ProtocolVersion::V7))
-            },
-            may_note_puts: Arc::new(move || upgraded.is_complete(ProtocolVersion::V7)),
             last_restart: Arc::new(last_restart),
             every_store: Some(Arc::new(move || Box::pin(every_store()))),
             is_out_of_reach: Arc::new(move |group| {
                 known.numbered(group).is_none() && known.numbers().contains(&group)
             }),
-            may_dispute: Arc::new(move || upgrade.is_complete(ProtocolVersion::V7)),
             logged_fork,
             ..options
         };

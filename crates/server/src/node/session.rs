@@ -125,7 +125,7 @@ impl ClientSession {
         if version < ProtocolVersion::OLDEST {
             return reply.refuse(Refusal::Invalid(format!(
                 "this program speaks protocol version {version}, and the server needs {} or later; \
-                 upgrade libpagefold and the pagefold command on this machine to 0.1.0 or later",
+                 upgrade libpagefold and the pagefold command on this machine to 0.2.0 or later",
                 ProtocolVersion::OLDEST
             )));
         }
@@ -211,7 +211,7 @@ impl ClientSession {
             return reply.refuse(refusal);
         }
         entry.inspect(|entry| entry.count_request());
-        self.tell_of_relays(database, reply.version);
+        self.tell_of_relays(database);
         reply.traffic.insert(served.traffic.clone()).request_bytes.fetch_add(length as u64, Relaxed);
         if let Step::Read(Read::Begin { .. }) = step {
             served.traffic.reads.fetch_add(1, Relaxed);
@@ -246,10 +246,8 @@ impl ClientSession {
     }
 
     /// For a client that has been admitted to a database.
-    fn tell_of_relays(&mut self, database: DatabaseId, version: ProtocolVersion) {
-        if version >= ProtocolVersion::V7
-            && let Some(list) = self.node.rosters.news(database, &mut self.told)
-        {
+    fn tell_of_relays(&mut self, database: DatabaseId) {
+        if let Some(list) = self.node.rosters.news(database, &mut self.told) {
             let news: Response = Ok(Answer::Relays(database, list));
             self.peer.send(&frame::encode(frame::ONE_WAY, &news).expect("a list fits in a frame"));
         }
@@ -383,17 +381,12 @@ impl ClientSession {
         // Looking at a database's load must not add to it.
         reply.traffic =
             owner.as_ref().filter(|_| matches!(request, Manage::Feed(_))).map(|it| it.served.traffic.clone());
-        let (line, version) = ((Kind::Other, self.group_of(database)), reply.version);
+        let line = (Kind::Other, self.group_of(database));
         match owner {
             Some(owner) => self.start_chore(line, reply, async move |node, requester| {
                 let requester = Requester { counting, ..requester };
                 let work = node.manage(&requester, &owner, request);
-                match requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))? {
-                    Answer::Admin(admin::Answer::Unfinished(_, delays)) if version < ProtocolVersion::V7 => {
-                        Err(Refusal::Invalid(format!("the purge is not complete: {}", delays.join("; and "))))
-                    }
-                    answer => Ok(answer),
-                }
+                requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
             }),
             None => self.start_chore(line, reply, async move |node, requester| {
                 node.manage_unopened(&Requester { counting, ..requester }, database, &request).await

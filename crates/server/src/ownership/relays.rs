@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -94,9 +94,7 @@ pub async fn keep_relays(handovers: &Handovers, rosters: &Rosters) {
             team.entry.is_serving()
                 && (team.roster != Some(None) || may_need_relays(handovers, count, &team.entry))
         });
-        let is_possible = planner.has_fast_failover()
-            && planner.groups.upgrade().is_complete(ProtocolVersion::V7)
-            && handovers.owners.accepting().is_ok();
+        let is_possible = planner.has_fast_failover() && handovers.owners.accepting().is_ok();
         if !is_possible {
             continue;
         }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -136,7 +136,7 @@ impl Heartbeat {
             stolen,
             stolen_now,
             relay_homes: relay_homes.into_iter().collect(),
-            core_set: self.core_set.lock().filter(|_| self.groups.upgrade().is_complete(ProtocolVersion::V7)),
+            core_set: *self.core_set.lock(),
         };
         Server {
             key,

@@ -80,7 +80,7 @@ impl Upgrader<'_> {
             if version < oldest {
                 return Err(Refusal::Unavailable(format!(
                     "{address} has protocol version {version}, and this release cannot run beside it; upgrade every \
-                     server to 0.1.0 first, or stop them all"
+                     server to 0.2.0 first, or stop them all"
                 )));
             }
         }

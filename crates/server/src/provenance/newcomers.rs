@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::Timestamp;
+use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::Listing;
-use pagefold_protocol::{ProtocolVersion, Refusal};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -21,7 +21,6 @@ use crate::peers::members;
 use crate::peers::members::cache::{By, Cache, OwnCache};
 
 const LOOK_EVERY: Duration = Duration::from_secs(3);
-const UPGRADE_POLL: Duration = Duration::from_millis(200);
 const TO_CONNECT: Duration = Duration::from_secs(1);
 const TO_TAKE_ADDRESS: Duration = Duration::from_secs(2);
 const MOST_PROBES: usize = 16;
@@ -29,6 +28,7 @@ const MOST_PROBES: usize = 16;
 /// Whether this server is one.
 pub struct Newcomer<'a> {
     groups: &'a Groups,
+    /// A lone server has no disk to be known by, since its commit store is on it.
     own: Option<&'a Cache>,
     /// The date at this server's start.
     started: Timestamp,
@@ -41,9 +41,6 @@ impl<'a> Newcomer<'a> {
 
     /// Ends once it is none.
     pub async fn settle_in(self) {
-        while !self.groups.upgrade().is_complete(ProtocolVersion::V7) {
-            sleep(UPGRADE_POLL).await;
-        }
         while !self.is_known().await.unwrap_or(false) {
             sleep(LOOK_EVERY).await;
         }
@@ -63,17 +60,12 @@ impl<'a> Newcomer<'a> {
 
     /// Makes it none.
     pub async fn accept(&self) -> Result<(), Refusal> {
-        let Some(own) = self.disk() else { return Ok(()) };
+        let Some(own) = self.own else { return Ok(()) };
         By::Known.key(&self.groups.first(), Some(own)).set(Some(own)).await
     }
 
-    /// A lone server has none to be known by, since its commit store is on it.
-    fn disk(&self) -> Option<&Cache> {
-        self.own.filter(|_| self.groups.upgrade().is_complete(ProtocolVersion::V7))
-    }
-
     async fn is_known(&self) -> Result<bool, Refusal> {
-        let (first, Some(own)) = (self.groups.first(), self.disk()) else { return Ok(true) };
+        let (first, Some(own)) = (self.groups.first(), self.own) else { return Ok(true) };
         match By::Known.key(&first, Some(own)).get().await? {
             Some(noted) if noted == *own => return Ok(true),
             Some(_) => return self.accept().await.map(|()| true),
@@ -93,7 +85,7 @@ impl<'a> Newcomer<'a> {
 
     /// For a server that is about to answer, so that no newcomer takes it for the one that had its address.
     pub async fn before_serving(&self) {
-        if self.disk().is_some() {
+        if self.own.is_some() {
             _ = timeout(TO_TAKE_ADDRESS, self.take_address()).await;
         }
     }

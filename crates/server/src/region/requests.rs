@@ -7,10 +7,10 @@ use std::time::Duration;
 use pagefold_access::{Access, Grant};
 use pagefold_format::DatabaseId;
 use pagefold_history::Archive;
+use pagefold_protocol::Refusal;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::region::{Answer, Change, Overview, Peer, Request, Step};
-use pagefold_protocol::{ProtocolVersion, Refusal};
 use tokio::time::timeout;
 
 use super::{Region, attested, progress};
@@ -101,7 +101,6 @@ impl<'a> RegionRequests<'a> {
             Request::Abandon(id) => Copies::of(self.node).abandon_copy(id).await?,
             Request::Vouch(heads) => return Ok(Answer::Unowned(Copies::of(self.node).vouch(heads).await)),
             Request::Attest(said) => {
-                self.node.require_upgrade(ProtocolVersion::V7, "an attestation").await?;
                 attested::note(&self.groups.first(), said, self.archive.trusted_clock().date()).await?;
             }
             Request::Attested => return attested::read(&self.groups.first()).await.map(Answer::Attested),

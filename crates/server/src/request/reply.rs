@@ -161,7 +161,7 @@ impl Reply {
     }
 
     pub fn send(mut self, result: Result<impl Into<Answer>, Refusal>) {
-        let response = match result.map(|answer| answer.into().for_version(self.version)) {
+        let response = match result.map(Into::<Answer>::into) {
             Ok(answer) if answer.since() > self.version => {
                 // It would break the connection that all of the client's threads share.
                 tracing::error!(version = %self.version, "an answer was too new for its client");
@@ -181,10 +181,9 @@ impl Reply {
         self.respond(&response);
     }
 
-    /// A refusal as this client may hear it, and can understand it.
+    /// A refusal as this client may hear it.
     fn fit(&self, refusal: Refusal) -> Refusal {
         if self.is_operator { refusal } else { crate::request::refusal::for_tenant(refusal) }
-            .for_version(self.version)
     }
 
     fn respond(&mut self, response: &Response) {

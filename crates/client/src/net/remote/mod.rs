@@ -361,7 +361,7 @@ impl Remote {
     fn tell_as(&mut self, handle: Handle, request: &transaction::Request, departure: Departure) {
         let request = Request::Transaction(self.route.id, handle, request);
         if let Some(link) = self.course.current()
-            && request.oldest_server() <= link.version
+            && request.since() <= link.version
         {
             self.traffic.bytes_sent += link.tell(&request, departure).unwrap_or(0) as u64;
         }
@@ -627,12 +627,12 @@ mod tests {
     }
 
     #[test]
-    fn no_link_is_made_to_a_server_before_version_6() {
+    fn no_link_is_made_to_a_server_before_version_7() {
         let unnamed = [&frame::MAGIC[..], &frame::encode(1, &Response::Ok(Answer::Done)).unwrap()].concat();
-        for greeting in [unnamed, greeting_of(ProtocolVersion::V4), greeting_of(ProtocolVersion::V5)] {
+        for greeting in [unnamed, greeting_of(ProtocolVersion::V4), greeting_of(ProtocolVersion::V6)] {
             let network = line_to(&greeting).network;
             let asked = network.ask_at(&network.any_server(), &Request::Probe(None), &mut network.deadline());
-            assert!(asked.is_err_and(|why| why.ends_with("version 6; upgrade it")));
+            assert!(asked.is_err_and(|why| why.ends_with("version 7; upgrade it")));
         }
     }
 

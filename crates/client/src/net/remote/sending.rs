@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::identity::Comparison;
 use pagefold_protocol::stopwatch::Reading;
-use pagefold_protocol::{Answer, At, ProtocolVersion, Request, transaction};
+use pagefold_protocol::{Answer, At, Request, transaction};
 
 use super::relayed::is_read;
 use super::{Hindrance, Outcome, Remote};
@@ -81,7 +81,7 @@ impl Remote {
             _ if read.is_some() && !begins => self.way_for_snapshot(Self::way_for_read, deadline),
             _ => self.way_for_snapshot(Self::way_with_claim, deadline),
         })?;
-        if request.oldest_server() > way.link.version {
+        if request.since() > way.link.version {
             return Poll::Ready(Err(Error::refused(way.link.too_old(), &self.route.name)));
         }
         if self.snapshot.is_none()
@@ -129,7 +129,7 @@ impl Remote {
 
     /// What may be keeping a request to begin that has been sent. It leaves the owner's admission queue with `GiveUp`.
     pub fn overload(&self) -> Option<Hindrance> {
-        let cause = self.gate().overload().filter(|_| self.version() >= ProtocolVersion::V7)?;
+        let cause = self.gate().overload()?;
         Some(Hindrance::Overload { is_lasting: cause == Cause::LastingOverload })
     }
 
@@ -264,7 +264,7 @@ impl Remote {
             Some(under_way) => under_way,
             None => {
                 // While relays go on answering, only an owner that says who it is can be found to be theirs.
-                let is_named = route.relays.has_any() && link.version >= ProtocolVersion::V7;
+                let is_named = route.relays.has_any();
                 let request =
                     if is_named { Request::CompareVia } else { Request::Compare }(route.id, seen.clone());
                 if seen.is_empty() && !is_named {

@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use pagefold_protocol::{At, ProtocolVersion};
+use pagefold_protocol::At;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -41,7 +41,6 @@ impl AdmissionQueue {
             database: arrival.handler.served().listing.id,
             caller: arrival.caller,
             writes: matches!(arrival.step, Step::Turn(_)),
-            withdraws: arrival.reply.version >= ProtocolVersion::V7,
             is_new: is_first(&arrival.step),
         };
         let mut lines = self.lines.lock();

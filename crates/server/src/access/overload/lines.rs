@@ -30,8 +30,6 @@ pub struct Applicant {
     pub caller: Caller,
     /// Writers may be held back while readers are not, so each kind is counted and told by itself.
     pub writes: bool,
-    /// Whether its process, once it knows of an overload, withdraws a reader that has run out of time.
-    pub withdraws: bool,
     /// Whether this is its process's first transaction.
     pub is_new: bool,
 }
@@ -143,8 +141,7 @@ impl<T> Lines<T> {
         let (mut spared, told) = (HashSet::new(), &self.told);
         let expired = extract(&mut self.lines, |Waiting { applicant, entered, .. }| {
             let key = (applicant.caller.peer, applicant.party());
-            now > *entered + OVERLOAD_IS_TOLD_AFTER
-                && !(applicant.withdraws && told.contains_key(&key) && spared.insert(key))
+            now > *entered + OVERLOAD_IS_TOLD_AFTER && !(told.contains_key(&key) && spared.insert(key))
         });
         for Waiting { applicant, place, .. } in &expired {
             self.told.insert((applicant.caller.peer, applicant.party()), now);
@@ -195,13 +192,7 @@ mod tests {
 
     fn applicant(database: u128, process: u64, handle: u32) -> Applicant {
         let caller = Caller { peer: PeerId(process), handle: Handle(handle as _) };
-        Applicant {
-            database: DatabaseId(database as _),
-            caller,
-            writes: true,
-            withdraws: true,
-            is_new: false,
-        }
+        Applicant { database: DatabaseId(database as _), caller, writes: true, is_new: false }
     }
 
     fn flooded(now: Instant) -> Lines<&'static str> {
@@ -262,19 +253,17 @@ mod tests {
 
     #[test]
     fn a_process_that_knows_of_the_overload_keeps_one_request_waiting_until_it_is_told_again() {
-        for (withdraws, refused) in [(true, &[1, 2][..]), (false, &[0, 1, 2])] {
-            let (now, mut lines) = (Instant::now(), Lines::default());
-            let mut refuse_of_three = |now| {
-                for handle in 0..3 {
-                    lines.push(Applicant { withdraws, ..applicant(1, 1, handle) }, now, handle);
-                }
-                assert!(lines.expire(now + REFUSE_EVERY).is_empty());
-                lines.expire(now + LATE)
-            };
-            assert_eq!(refuse_of_three(now), [0, 1, 2]);
-            assert_eq!(refuse_of_three(now + LATE), refused);
-            lines.expire(now + 2 * LATE + OVERLOAD_IS_REPEATED);
-            assert!(lines.is_empty());
-        }
+        let (now, mut lines) = (Instant::now(), Lines::default());
+        let mut refuse_of_three = |now| {
+            for handle in 0..3 {
+                lines.push(applicant(1, 1, handle), now, handle);
+            }
+            assert!(lines.expire(now + REFUSE_EVERY).is_empty());
+            lines.expire(now + LATE)
+        };
+        assert_eq!(refuse_of_three(now), [0, 1, 2]);
+        assert_eq!(refuse_of_three(now + LATE), [1, 2]);
+        lines.expire(now + 2 * LATE + OVERLOAD_IS_REPEATED);
+        assert!(lines.is_empty());
     }
 }

@@ -14,8 +14,8 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::{Access, Grant};
 use pagefold_history::{Archive, Folder};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::storage::Retirement;
-use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED, note_successor};
 use pagefold_store::space::LEFT_BY_COMMITS;
 use pagefold_store::{PackError, PackStore};
@@ -59,7 +59,7 @@ pub async fn take_step(
             )));
         }
         carry_out(archive, groups, step, &turn).await?;
-        if matches!(step, Retirement::Copy { .. }) && groups.upgrade().is_complete(ProtocolVersion::V7) {
+        if matches!(step, Retirement::Copy { .. }) {
             finished.set(Some(&(count + 1))).await?;
         }
         Ok(())
