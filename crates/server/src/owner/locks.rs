@@ -12,13 +12,6 @@ use super::serial::holders::{COUNT_BITS, Holds, MarkForEnding, NoteIdle};
 use super::turns::now;
 use crate::access::caller::Caller;
 
-// Gains that a forgotten transaction stops its database's writers only for so long. Off because a statement that only
-// computes looks idle, and would be ended too. Turn it on, longer than the longest statement, where programs may leave the
-// lock open. See journal/ending-a-hold.md.
-/// The setting's value is in milliseconds, or is no number if it is off.
-const IDLE_LOCK: &str = "idle_lock";
-/// A holder shows itself ten times a second, so a shorter limit would end some that are at work.
-const SHORTEST_IDLE_LIMIT: Duration = Duration::from_secs(1);
 /// By then a holder has heard, or has lost the lock for its silence.
 const ENDING_TAKES: Duration = RESERVATION_TIMEOUT.saturating_add(Duration::from_secs(2));
 const POLL: Duration = Duration::from_millis(20);
@@ -35,13 +28,7 @@ impl Owner {
             }
             Request::Show => {}
             Request::End(number) => self.end_hold(number).await?,
-            Request::SetIdleLimit(Some(limit)) if limit < SHORTEST_IDLE_LIMIT => {
-                return Err(Refusal::Invalid("idle-lock must be 1s or more, or off".into()));
-            }
-            Request::SetIdleLimit(limit) => {
-                let value = limit.map_or_else(|| "off".into(), |limit| limit.as_millis().to_string());
-                self.store_setting((IDLE_LOCK, &value)).await?;
-            }
+            Request::SetIdleLimit(limit) => self.set_idle_limit(limit).await?,
         }
         Ok(self.locks())
     }
@@ -67,10 +54,6 @@ impl Owner {
             tracing::warn!(%database, "ending {}, which has been idle for longer than idle-lock", describe(&hold));
         }
         is_too_idle || is_marked
-    }
-
-    fn idle_limit(&self) -> Option<Duration> {
-        self.history.settings().get(IDLE_LOCK)?.parse().ok().map(Duration::from_millis)
     }
 
     async fn end_hold(&self, number: u64) -> Result<(), Refusal> {

@@ -9,6 +9,7 @@ mod commit;
 mod delivery;
 mod dispatch;
 mod exact_tables;
+mod idle_lock;
 mod inheritance;
 mod locks;
 mod mailbox;
