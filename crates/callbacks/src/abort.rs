@@ -289,7 +289,7 @@ impl Abort {
     /// must then do [`Recovery::before_statement`].
     ///
     /// Beside an open cursor, the only statement that is stopped is a commit that would succeed: that of an empty
-    /// transaction, or one that `commits_unasked`.
+    /// transaction, of one whose hold has been ended, or one that `commits_unasked`.
     pub fn note_start<'a>(
         &mut self,
         host: &impl HostView,
@@ -315,7 +315,7 @@ impl Abort {
         if host.autocommit()
             || host.only_running().is_none() && !starting.commits()
             || starting.rolls_back()
-            || starting.commits() && self.emptied.is_none() && !commits_unasked()
+            || starting.commits() && self.emptied.is_none() && *reason != Error::Ended && !commits_unasked()
             || is(&["pragma"]) && !starting.writes()
         {
             return None;
@@ -408,7 +408,7 @@ pub(crate) fn is_releasing_outermost(host: &impl HostView) -> bool {
 
 fn abandoned(reason: &Error) -> Failure {
     // A conflict is never an I/O error.
-    let is_conflict = matches!(reason, Error::Conflict { .. } | Error::Busy(_));
+    let is_conflict = matches!(reason, Error::Conflict { .. } | Error::Busy(_) | Error::Ended);
     Failure::new(
         if is_conflict { codes::INTERRUPT } else { codes::IOERR_LOCK },
         format!("{ABANDONED}: {reason}"),

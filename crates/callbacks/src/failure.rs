@@ -51,6 +51,9 @@ impl Failure {
             (During::Nested, Error::Damaged(_)) => codes::CORRUPT,
             // Never busy, which applications retry. Nor SQLITE_CORRUPT, on which a statement is not undone.
             (_, Error::Damaged(_)) => codes::IOERR_DATA,
+            (During::Write, _) => codes::IOERR_WRITE,
+            // Never busy either. SQLite undoes a write that it is in the middle of, with the whole transaction.
+            (_, Error::Ended) => codes::INTERRUPT,
             // A connection in its post-commit state, which has no write to undo, or a copy of a padded file. After a plain
             // SQLITE_BUSY a backup would go on with the next page, and leave this one out.
             (During::Read, Error::Busy(_)) => codes::BUSY_SNAPSHOT,
@@ -63,7 +66,6 @@ impl Failure {
             // Only an I/O error makes SQLite undo a statement that it is in the middle of. After any
             // other code the application could go on and commit half of it.
             (During::Read | During::Copy, _) => codes::IOERR_READ,
-            (During::Write, _) => codes::IOERR_WRITE,
             (_, Error::Denied(_)) => codes::AUTH,
             (During::Open, _) | (_, Error::NotFound(_)) => codes::CANTOPEN,
             (_, Error::ReadOnly) => codes::READONLY,

@@ -796,7 +796,11 @@ impl<H: HostView> Machine<H> {
             self.cookie.force_reload();
         }
         // A reader that is told busy can still read other pages. A writer is left with half of a statement.
-        let must_poison = if matches!(error, Error::Busy(_)) { has_written } else { is_hidden };
+        let must_poison = match error {
+            Error::Busy(_) => has_written,
+            Error::Ended => true,
+            _ => is_hidden,
+        };
         if must_poison {
             let is_query = !host.running().any(|it| it.writes() || it.commits());
             self.abort.has_only_failed_to_read = is_query && self.abort.reason().is_none();
@@ -923,7 +927,9 @@ impl<H: HostView> Machine<H> {
     /// The client has not taken that change. The write may be part of a rollback, so most failures wait for the commit,
     /// if they `may_wait`. They may not if a row would be handed out meanwhile.
     pub fn change_failed(&mut self, error: Error, may_wait: bool) -> Result<(), Failure> {
-        if !may_wait || !matches!(error, Error::Conflict { .. } | Error::Busy(_) | Error::Unavailable(_)) {
+        let can_wait =
+            matches!(error, Error::Conflict { .. } | Error::Busy(_) | Error::Ended | Error::Unavailable(_));
+        if !may_wait || !can_wait {
             return Err(self.refusal.insert(Failure::of(&error, During::Write)).clone());
         }
         self.abort.defer(error);
@@ -1060,7 +1066,9 @@ impl<H: HostView> Machine<H> {
             // A statement that failed unseen may be why there is nothing to save.
             Write::Nothing if let Some(reason) = self.abort.reason() => Err(match reason {
                 // SQLite has ended the transaction, which a busy error never means.
-                Error::Conflict { .. } | Error::Busy(_) => Failure::new(codes::INTERRUPT, reason.to_string()),
+                Error::Conflict { .. } | Error::Busy(_) | Error::Ended => {
+                    Failure::new(codes::INTERRUPT, reason.to_string())
+                }
                 _ => Failure::of(reason, During::Write),
             }),
             // It is too late to keep the transaction open, which is what SQLite would try after a plain busy error.

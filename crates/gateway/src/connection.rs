@@ -315,7 +315,9 @@ impl Connection {
             ffi::SQLITE_AUTH | ffi::SQLITE_ERROR if self.has_refused.load(Relaxed) => {
                 kind.because(confinement::REFUSAL)
             }
-            ffi::SQLITE_IOERR | ffi::SQLITE_CANTOPEN | ffi::SQLITE_AUTH => kind.because(with_reason()),
+            ffi::SQLITE_IOERR | ffi::SQLITE_CANTOPEN | ffi::SQLITE_AUTH | ffi::SQLITE_INTERRUPT => {
+                kind.because(with_reason())
+            }
             _ => kind.because(message),
         }
     }

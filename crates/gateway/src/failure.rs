@@ -89,6 +89,7 @@ impl From<Error> for Failure {
         let kind = match error {
             Error::Unknown(why) => return Self::unknown(why),
             Error::Conflict { .. } | Error::Busy(_) => Kind::Busy,
+            Error::Ended => Kind::Sqlite(rusqlite::ffi::SQLITE_INTERRUPT as u8),
             Error::Unavailable(_) => Kind::Unavailable,
             Error::Damaged(_) => Kind::Sqlite(rusqlite::ffi::SQLITE_CORRUPT as u8),
             Error::NotFound(_) => Kind::NotFound,

@@ -17,6 +17,12 @@ pub enum Error {
     /// There was no turn in time, the server is overloaded, or the owner changed. Nothing was saved: run it again.
     #[error("{0}; nothing was saved, so roll back and try again")]
     Busy(String),
+    /// An operator has ended the transaction's hold on the lock. Nothing was saved, and it is not to be run again unasked.
+    #[error(
+        "the transaction's hold on the lock was ended, by `pagefold locks --end` or by the setting idle-lock; \
+         nothing was saved, so roll back"
+    )]
+    Ended,
     /// The cluster cannot be reached or cannot serve. Nothing was saved: try later.
     #[error("{0}")]
     Unavailable(String),

@@ -41,7 +41,7 @@ become("a/*", "admin")
 must(url, "locks", "a/shop", "--end")
 waiter.join()
 expect("the end is not logged", "web-7" in must(url, "log", "--cluster", "a/shop"))
-expect("the holder commits", all("BUSY" in str(attempt(holder, "COMMIT")) for _ in range(2)))
+expect("the holder commits", all("INTERRUPT" in str(attempt(holder, "COMMIT")) for _ in range(2)))
 expect("the holder is not told why", "pagefold locks" in why(holder))
 holder.rollback()
 

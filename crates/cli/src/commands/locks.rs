@@ -9,7 +9,7 @@ use crate::pattern::Pattern;
 
 /// Show who holds a database's lock and how many wait for it, or end that hold
 ///
-/// A holder that is ended gets a busy error, and its transaction saves nothing. A statement outside a transaction that may
+/// A holder that is ended gets SQLITE_INTERRUPT, and its transaction saves nothing. A statement outside a transaction that may
 /// have given rows, as with RETURNING, is never ended. `pagefold set NAME idle-lock 30s` ends idle holders by itself.
 #[derive(clap::Args)]
 pub struct Args {

@@ -68,7 +68,12 @@ impl Database {
         if has_other_file {
             self.connection.insist_on_lock();
         }
-        self.connection.check_lock()
+        self.connection.check_lock()?;
+        // The cache is only spilling, and the `COMMIT` will be heard to start.
+        if !host.autocommit() && self.machine.stepping().is_some() {
+            self.connection.note_between_commits();
+        }
+        Ok(())
     }
 
     /// Whether a local file that commits before this one may have been changed. `BEGIN IMMEDIATE` opens them all for

@@ -49,6 +49,36 @@ impl Database {
         }
     }
 
+    /// Fails a transaction whose hold has been ended, or that has lost the lock and is about to commit other files alone. This
+    /// file would be told of that too late, or never. Says whether the statement has been made to fail.
+    pub(super) fn stop_if_hold_is_over(&mut self, host: &Host, statement: Statement<'_>) -> bool {
+        if !self.connection.has_reservation()
+            || !is_applications_statement()
+            || host.autocommit()
+            || statement.rolls_back()
+            || is_setting(statement)
+        {
+            return false;
+        }
+        let commits_others_alone = statement.has_verb(&["commit", "end"])
+            && host.has_other_writer()
+            && self.machine.check().is_ok()
+            && (self.had_journal || host.schema().is_some_and(|it| !it.has_journal()));
+        let checked = match statement.commits() {
+            true if commits_others_alone => self.connection.check_lock(),
+            true => self.connection.secure_hold(),
+            false => self.connection.check_hold(),
+        };
+        let Err(error) = checked else { return false };
+        let is_stopped =
+            error == Error::Ended && self.make_fail(host, statement, Failure::of(&error, During::Commit));
+        if is_stopped {
+            self.machine.note_failing_start(statement);
+        }
+        self.machine.fail(error);
+        is_stopped
+    }
+
     /// Stops any work in a transaction that has asked for the lock and lost it to another.
     pub fn stop_if_lock_is_lost(&mut self, statement: Statement<'_>) -> Option<Recovery> {
         self.follow_application(&self.host?, statement);
@@ -57,8 +87,7 @@ impl Database {
             return None;
         }
         let is_ending = statement.commits() || statement.rolls_back() || self.host?.autocommit();
-        let is_setting = statement.has_verb(&["pragma"]) && !statement.writes();
-        if is_ending || is_setting || self.machine.check().is_err() {
+        if is_ending || is_setting(statement) || self.machine.check().is_err() {
             return None;
         }
         let error = self.connection.confirm_lock(&mut self.lock_confirmed, &mut self.waiter).err()?;
@@ -143,4 +172,8 @@ impl Database {
         self.failed(failure);
         Some(recovery)
     }
+}
+
+fn is_setting(statement: Statement<'_>) -> bool {
+    statement.has_verb(&["pragma"]) && !statement.writes()
 }

@@ -261,6 +261,10 @@ impl Database {
                 if self.machine.is_locked() && !self.machine.is_writing() && !host.autocommit() {
                     self.needs_every_read |= self.leftover.note_end(&host) && !self.hears_every_read;
                 }
+                // A commit that was busy may go on with no new start.
+                if !host.autocommit() && !host.running().any(Statement::commits) {
+                    self.connection.note_between_commits();
+                }
                 self.machine.look_for_stall(&host, statement);
                 let recovery = self.machine.note_end(statement);
                 if recovery.is_some() && is_applications_statement() {
@@ -303,8 +307,7 @@ impl Database {
                 // With `:memory:` for a main database there is no file to hear of it from.
                 self.may_lack_journal |=
                     self.is_unguarded && statement.asks_for_journal_mode(&["o", "of", "off"]);
-                self.check_lock_before(statement, &host);
-                if self.stop_if_untold(&host, statement) {
+                if self.stop_if_hold_is_over(&host, statement) || self.stop_if_untold(&host, statement) {
                     return None;
                 }
                 let (failure, recovery) = self.machine.note_start(&host, statement)?;
@@ -313,19 +316,6 @@ impl Database {
             }
         }
         None
-    }
-
-    /// Fails the transaction if this is its `COMMIT`, and it has changed nothing here and lost the lock. After `BEGIN EXCLUSIVE`
-    /// SQLite would tell this file of the commit only once the others are saved, and might ignore the answer.
-    fn check_lock_before(&mut self, statement: Statement<'_>, host: &Host) {
-        let is_due = self.machine.is_above(ffi::LOCK_RESERVED)
-            && statement.has_verb(&["commit", "end"])
-            && host.has_other_writer()
-            && (self.had_journal || host.schema().is_some_and(|it| !it.has_journal()))
-            && self.machine.check().is_ok();
-        if is_due && let Err(error) = self.connection.check_lock() {
-            self.machine.fail(error);
-        }
     }
 
     /// Whether a statement that is starting must be stopped, though it may never come to the file: a write that an

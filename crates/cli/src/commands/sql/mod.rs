@@ -12,7 +12,7 @@ use std::{fs, io};
 
 use anyhow::{Context, anyhow, ensure};
 use pagefold_format::Label;
-use rusqlite::ffi::{SQLITE_BUSY, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
 use crate::each::{Done, Each, Rows, UnknownOutcome};
 use crate::library::{self, Connection, Library};
@@ -196,11 +196,12 @@ pub fn execute(db: &Connection, script: &str) -> anyhow::Result<()> {
 
 pub fn explain(db: &Connection, error: library::Error) -> anyhow::Error {
     // SQLite's own words are only "database is locked" or "disk I/O error".
-    let with_reason =
-        || anyhow!(Passing(format!("{error}: {}", db.text("PRAGMA pagefold_error").unwrap_or_default())));
+    let words = || format!("{error}: {}", db.text("PRAGMA pagefold_error").unwrap_or_default());
+    let with_reason = || anyhow!(Passing(words()));
     match (error.code & 0xff, error.code) {
         (_, SQLITE_IOERR_FSYNC) => with_reason().context(UnknownOutcome),
         (SQLITE_BUSY | SQLITE_IOERR, _) => with_reason(),
+        (SQLITE_INTERRUPT, _) => anyhow!(words()),
         _ => error.into(),
     }
 }

@@ -31,8 +31,6 @@ pub enum Reservation {
 const OWED_PAUSE: Duration = Duration::from_millis(100);
 /// If so many answers in a row are slow, then it is the owner that is, and this process is being heard from.
 const MOST_CONFIRMATIONS: usize = 3;
-const ENDED: &str =
-    "the transaction's hold on the lock was ended, by `pagefold locks --end` or by the setting idle-lock";
 
 impl Remote {
     /// [`Remote::renew_until`], for use while the connection is in the middle of a request.
@@ -100,7 +98,7 @@ impl Remote {
     /// Fails if its hold on the lock has been ended.
     pub fn check_hold(&self) -> Result<(), Error> {
         match self.hold.as_ref().is_some_and(|hold| hold.is_ended()) {
-            true => Err(Error::Busy(ENDED.into())),
+            true => Err(Error::Ended),
             false => Ok(()),
         }
     }
