@@ -1,5 +1,7 @@
 # Folds and merges as jobs for a relay
 
+The digests have since [gone back to the owner](digests-in-time.md).
+
 ## The problem
 
 With [relays](relays.md), an owner of one core has about 100 µs for each of 5,900 transactions a second. At aebd363 digests took 10 µs of such a transaction, and folds and

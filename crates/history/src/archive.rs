@@ -21,6 +21,7 @@ use crate::log::{self, Log};
 use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
 use crate::proof::{Anchor, Prover};
+use crate::replaced::{Replaced, ReplacedRoom};
 use crate::replayed::Replayed;
 use crate::time::Timeline;
 use crate::{Clock, DatabaseLabel, DiskCache, Error, Follower, History, SystemClock, TrustedClock};
@@ -203,6 +204,7 @@ pub struct Archive {
     pub(crate) placement: Placement,
     pub(crate) packs: Arc<Packs>,
     pub(crate) pages: PageCache,
+    for_replaced: Arc<ReplacedRoom>,
     pub(crate) options: Options,
     /// For the fresh images of folds and merges, and for rewriting the layers that had to do without.
     pub(crate) images: Ration,
@@ -222,6 +224,7 @@ impl Archive {
             cells: (0..packs.cell_count()).map(|_| CellShare::new()).collect(),
             packs: Packs::new(packs, options.disk.clone(), block_bytes).into(),
             pages: PageCache::new(options.cache_bytes - block_bytes),
+            for_replaced: ReplacedRoom::beside_cache(options.cache_bytes),
             trusted_clock: TrustedClock::new(options.clock.clone()),
             witnesses: crate::witness::Shared::new(&*options.clock),
             options,
@@ -382,6 +385,7 @@ impl Archive {
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             holding: tokio::sync::Mutex::default(),
             prover: Prover::resume(prover, &state).into(),
+            replaced: Replaced::new(self.for_replaced.clone()),
             layer_refs: layer_refs.into(),
             maintenance: Maintenance::new(if epoch > Epoch(1) {
                 self.options.pin_grace

@@ -3,18 +3,19 @@
 use std::time::Duration;
 
 use pagefold_format::{PageNo, PageSet, Version};
+use tokio::time::Instant;
 
 use crate::images::{Images, Source, WithImages};
 use crate::jobs::Delegator;
 use crate::layer::{Kind, Layer, LayerWriter};
 use crate::memtable::Segment;
 use crate::offload::offload;
-use crate::proof::Anchor;
 use crate::revision::Revision;
 use crate::{Commit, Error, History, Versions};
 
 /// Reading the pages for fresh images may hold up a fold for this long.
 const TIME_FOR_IMAGES: Duration = Duration::from_secs(4);
+const A_WHILE: Duration = Duration::from_secs(4);
 /// Such a segment may use the reserve for collection, so that a database on a full disk can be dropped.
 const SMALL_SEGMENT: u64 = 2 << 20;
 
@@ -28,11 +29,21 @@ impl History {
 
     pub(crate) async fn fold_through(&self, version: Version) -> Result<(), Error> {
         let _hurry = self.maintenance.hurry();
-        self.fold_or_inline(version, false).await
+        self.fold_segments(version, false, None).await
     }
 
-    /// The same, but if it `may_inline`, a small layer stays in the manifest.
-    pub(crate) async fn fold_or_inline(&self, version: Version, may_inline: bool) -> Result<(), Error> {
+    /// Folds as much as it can in a few seconds, so that a checkpoint of that need not wait for the rest. If it `may_inline`, a
+    /// small layer stays in the manifest.
+    pub(crate) async fn fold_for_a_while(&self, may_inline: bool) -> Result<(), Error> {
+        self.fold_segments(self.head().version, may_inline, Some(Instant::now() + A_WHILE)).await
+    }
+
+    async fn fold_segments(
+        &self,
+        version: Version,
+        may_inline: bool,
+        deadline: Option<Instant>,
+    ) -> Result<(), Error> {
         self.proofs().start_chain_if_small().await?;
         let _folding = self.maintenance.folding.lock().await;
         loop {
@@ -44,19 +55,24 @@ impl History {
             self.checkpoints().list_checkpoints().await?;
             self.whereabouts().find_room().await?;
             // Sealing as late as possible keeps an outage from leaving a small segment for each attempt.
-            let segment = {
+            let end = {
                 let mut state = self.versions.state.write();
                 if state.memtable.sealed_after(folded).is_none() {
                     state.memtable.seal();
                 }
                 // A batch may be half appended, and nothing is folded that readers have yet to be shown.
                 self.versions.publish(&state);
-                state.memtable.sealed_after(folded).expect("what is not folded is in the memtable")
+                let segment =
+                    state.memtable.sealed_after(folded).expect("what is not folded is in the memtable");
+                segment.last().expect("no segment is empty").version
             };
+            let anchor = Box::pin(self.proofs().anchor_for_fold(end, deadline)).await?;
+            let segment =
+                self.versions.state.read().memtable.sealed_after(folded).expect("it has been sealed");
             let (first, last) =
                 (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
             let is_inline = may_inline && segment.staged.is_none() && self.may_inline(segment.weight);
-            let (mut layer, anchor) = Box::pin(self.write_layer(&segment, &last, is_inline)).await?;
+            let mut layer = Box::pin(self.write_layer(&segment, &last, is_inline)).await?;
             layer.date(&first, &last);
             self.announce(&layer).await;
             self.publish(|manifest| {
@@ -66,38 +82,34 @@ impl History {
             })
             .await?;
             self.forget_memtable_through(folded).await?;
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                return Ok(());
+            }
         }
     }
 
-    /// A segment's layer, and the anchor at its end. The layer gets fresh images if they can be had quickly, since commits
-    /// depend on the fold.
-    async fn write_layer(
-        &self,
-        segment: &Segment,
-        last: &Commit,
-        is_inline: bool,
-    ) -> Result<(Layer, Option<Anchor>), Error> {
+    /// A segment's layer. It gets fresh images if they can be had quickly, since commits depend on the fold.
+    async fn write_layer(&self, segment: &Segment, last: &Commit, is_inline: bool) -> Result<Layer, Error> {
         if segment.weight > SMALL_SEGMENT {
             self.whereabouts().require_room(segment.weight)?;
         }
         let open = if is_inline { PageSet::new() } else { segment.open_pages() };
         let has_images = !open.is_empty()
             && self.merger().affords_images(open.len() * last.shape.page_size.bytes() as u64);
-        if let Some(delegator) = Delegator::of(self).filter(|_| !is_inline)
-            && let Some((layer, anchor)) = delegator.fold(segment, has_images).await
+        if let Some(delegator) = Delegator::holding_up_folds(self).filter(|_| !is_inline)
+            && let Some(layer) = delegator.fold(segment, has_images).await
         {
-            return Ok((layer, Some(anchor)));
+            return Ok(layer);
         }
-        let anchor = self.proofs().anchor_for_fold(last.version).await?;
         let _permit = self.archive.cell(self.whereabouts().cell()).folds.acquire().await;
         let write = |images| Box::pin(self.versions.write_segment(LayerWriter::new(self), segment, images));
         if has_images {
             match tokio::time::timeout(TIME_FOR_IMAGES, write(Images::Fresh(open, last.version))).await {
-                Ok(Ok(writer)) => return Ok((writer.finish(Kind::Changes).await?.0, anchor)),
+                Ok(Ok(writer)) => return Ok(writer.finish(Kind::Changes).await?.0),
                 _ => self.merger().note_left_open(),
             }
         }
-        Ok((write(Images::None).await?.finish_or_inline(Kind::Changes, is_inline).await?.0, anchor))
+        Ok(write(Images::None).await?.finish_or_inline(Kind::Changes, is_inline).await?.0)
     }
 
     /// Frees the memory of commits that are folded.

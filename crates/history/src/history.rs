@@ -14,6 +14,7 @@ use crate::layer_refs::{LayerRef, LayerRefs};
 use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
 use crate::proof::Prover;
+use crate::replaced::Replaced;
 use crate::state::UNWRITTEN_PAGES_IN_A_BYTE;
 use crate::time::Timeline;
 use crate::{
@@ -38,6 +39,7 @@ pub struct History {
     /// Locked while a hold is placed, or must not be.
     pub(crate) holding: tokio::sync::Mutex<()>,
     pub(crate) prover: tokio::sync::Mutex<Option<Prover>>,
+    pub(crate) replaced: Replaced,
     pub(crate) layer_refs: Arc<LayerRefs>,
     pub(crate) maintenance: Maintenance,
     pub(crate) jobs: crate::jobs::Jobs,
@@ -102,7 +104,7 @@ impl History {
             self.layer_refs.settle_offers(record.commit.version);
         }
         let mut state = self.versions.state.write();
-        let weight = state.append(record, images, &self.archive, true);
+        let weight = state.append(record, images, &self.archive, true, Some(&self.replaced));
         // These may have made the cache start afresh.
         if is_last || state.reshaped == state.head.version {
             self.versions.publish(&state);
@@ -130,7 +132,13 @@ impl History {
 
     /// How to treat the next commit.
     pub fn pressure(&self) -> Pressure {
-        self.archive.pressure(self.whereabouts().cell(), self.versions.published.load().unfolded)
+        let of_log =
+            self.archive.pressure(self.whereabouts().cell(), self.versions.published.load().unfolded);
+        match (of_log, self.replaced.delay()) {
+            (Pressure::None, Some(delay)) => Pressure::Slow(delay),
+            (Pressure::Slow(pause), Some(delay)) => Pressure::Slow(pause.max(delay)),
+            (Pressure::Refuse, _) | (_, None) => of_log,
+        }
     }
 
     /// Keeps room in the log for a commit, if there is any. It has at most this many bytes of whole pages apart

@@ -1,7 +1,7 @@
 //! Folds, merges and the steps of a collection as *jobs*, which an owner has a relay do. `journal/relay-jobs.md` has the reasons.
 //!
-//! The owner alone chooses the work, names the layer, keeps its reference, publishes and deletes. The relay hashes the commits
-//! and stores the layer's packs. If it fails or is slow, the owner gives that name up, and does the work itself under another.
+//! The owner alone chooses the work, names the layer, keeps its reference, publishes and deletes. It also computes the
+//! digests. The relay stores the layer's packs. If it fails or is slow, the owner gives that name up, and does the work itself under another.
 //!
 //! A relay that has been given up on may still be writing. Each of its puts therefore has a [note](crate::put_notes), which it can
 //! write only in the job's epoch and while the job's *permit* is in the commit store. A purge takes that away.
@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use pagefold_format::proof::Digest;
+use pagefold_format::proof::{Digest, Proof};
 use pagefold_format::{Epoch, PageNo, Version};
 use pagefold_store::{Guard, Op, Write};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::collect::flatten::Step;
 use crate::images::Images;
@@ -25,13 +25,19 @@ use crate::keys::{self, only};
 use crate::layer::{Kind, Layer, LayerId, LayerWriter, Shares};
 use crate::memtable::Segment;
 use crate::offload::offload;
-use crate::proof::Anchor;
 use crate::put_notes::PutNotes;
 use crate::{Commit, Error, History, Pushed, Urgency, Versions, in_spare_time};
 
 /// An owner waits this long for a job, and a second more for each [`SLOWEST_RATE`] bytes.
 const LEAST_TIME: Duration = Duration::from_secs(15);
 const SLOWEST_RATE: u64 = 1 << 20;
+/// A job that holds up folds is given up once a commit has waited for its fold this much longer than it should.
+const LEEWAY: Duration = Duration::from_secs(4);
+/// Or once the log has this share of its room. Commits slow down only later.
+const FULLEST_LOG: f64 = 0.25;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A fold of more is no job, since their digests would hold up the trunk.
+const MOST_COMMITS: usize = 100_000;
 /// A relay's jobs no longer give way to its requests once the memtable is this many times as large as is folded. That is
 /// before the owner's own work would not.
 const URGENT_MEMTABLE: f64 = 3.0;
@@ -63,13 +69,8 @@ struct Job {
 
 #[derive(Serialize, Deserialize)]
 enum Work {
-    /// The commits after one, up to another. The anchor is that of the first.
-    Fold {
-        after: Version,
-        last: Commit,
-        anchor: Anchor,
-        has_images: bool,
-    },
+    /// In protocol version 7, a fold whose digests the relay had to compute.
+    Retired,
     Merge {
         layers: Vec<Name>,
         images: Images,
@@ -77,6 +78,14 @@ enum Work {
     Collect {
         layers: Vec<Name>,
         step: Step,
+    },
+    /// The commits after one, up to another, with the digest before them and each one's content digest.
+    Fold {
+        after: Version,
+        last: Commit,
+        previous: Digest,
+        contents: Vec<Digest>,
+        has_images: bool,
     },
 }
 
@@ -100,17 +109,10 @@ struct Done {
 /// What a job gives besides its layer.
 #[derive(Serialize, Deserialize)]
 enum Rest {
-    /// Each commit's content digest, and the anchor after the last.
-    Fold(Vec<Digest>, Anchor),
+    Fold,
     Merge,
     /// Where the next step begins.
     Collect(Option<PageNo>),
-}
-
-impl Jobs {
-    pub fn has_workers(&self) -> bool {
-        self.workers.get().is_some_and(|workers| workers.any())
-    }
 }
 
 impl History {
@@ -124,6 +126,8 @@ impl History {
 pub(crate) struct Delegator<'a> {
     history: &'a History,
     workers: &'a dyn Workers,
+    /// Whether the next fold waits for its job.
+    holds_up_folds: bool,
 }
 
 /// Notes a job as a stray, unless it is forgotten. The owner's own task can be cancelled too.
@@ -140,19 +144,30 @@ impl<'a> Delegator<'a> {
     pub fn of(history: &'a History) -> Option<Self> {
         let workers =
             history.jobs.workers.get().filter(|it| it.any() && !history.maintenance.is_awaited())?;
-        Some(Self { history, workers: &**workers })
+        Some(Self { history, workers: &**workers, holds_up_folds: false })
     }
 
-    /// The layer of the oldest segment that is not folded, and the anchor at its end. Its commits have their digests then.
-    pub async fn fold(self, segment: &Segment, has_images: bool) -> Option<(Layer, Anchor)> {
-        let (manifest, last) = (self.history.manifest(), *segment.last()?);
-        let anchor = manifest.anchor.clone()?;
-        let bytes = segment.weight + anchor.bytes_to_read(manifest.folded.shape.file_size())?;
-        let work = Work::Fold { after: manifest.folded.version, last, anchor: anchor.clone(), has_images };
-        let (layer, Rest::Fold(contents, end)) = self.run(work, bytes).await? else { return None };
-        (contents.len() == segment.commits.len()).then_some(())?;
-        self.history.proofs().adopt_digests(segment, &anchor, contents, &end).await;
-        Some((layer, end))
+    /// The same for work that the next checkpoint waits for. The owner takes that back in time to do it itself.
+    pub fn holding_up_folds(history: &'a History) -> Option<Self> {
+        Some(Self { holds_up_folds: true, ..Self::of(history)? }).filter(|it| !it.is_overdue())
+    }
+
+    fn is_overdue(&self) -> bool {
+        let (archive, cell) = (&self.history.archive, self.history.whereabouts().cell());
+        self.holds_up_folds
+            && (self.history.checkpoints().recovery_lag() > archive.options.fold_after + LEEWAY
+                || archive.fullness(cell) > FULLEST_LOG)
+    }
+
+    /// The layer of the oldest segment that is not folded, if all of its commits have their digests.
+    pub async fn fold(self, segment: &Segment, has_images: bool) -> Option<Layer> {
+        (segment.commits.len() <= MOST_COMMITS).then_some(())?;
+        let (after, last) = (self.history.manifest().folded.version, *segment.last()?);
+        let previous = segment.commits[0].proof.get()?.previous;
+        let contents =
+            segment.commits.iter().map(|it| Some(it.proof.get()?.content)).collect::<Option<_>>()?;
+        let work = Work::Fold { after, last, previous, contents, has_images };
+        self.run(work, segment.weight).await.map(|(layer, _)| layer)
     }
 
     /// The layer that says the same as these.
@@ -170,7 +185,7 @@ impl<'a> Delegator<'a> {
     }
 
     async fn run(&self, work: Work, bytes: u64) -> Option<(Layer, Rest)> {
-        let Self { history, workers } = *self;
+        let Self { history, workers, .. } = *self;
         let ((id, reference), open) = (history.new_layer(), Open(&history.jobs));
         let exchange = async {
             let job =
@@ -179,9 +194,18 @@ impl<'a> Delegator<'a> {
                 &workers.run(history.manifest().encode(), job).await.map_err(Error::Unavailable)?,
             )
         };
-        let limit = LEAST_TIME + Duration::from_secs(bytes / SLOWEST_RATE);
-        let outcome =
-            timeout(limit, exchange).await.unwrap_or(Err(Error::Unavailable("it took too long".into())));
+        let overdue = async {
+            while !self.is_overdue() {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = exchange => outcome,
+            _ = timeout(LEAST_TIME + Duration::from_secs(bytes / SLOWEST_RATE), overdue) => {
+                Err(Error::Unavailable("it took too long".into()))
+            }
+        };
         let Done { layer, shares, rest } = outcome
             .inspect_err(
                 |error| tracing::info!(database = %history.id, %error, "a relay's job is left to the owner"),
@@ -248,9 +272,11 @@ impl Pushed {
             let notes = PutNotes::under_permit(archive.clone(), store, keys, epoch, permit);
             let writer = LayerWriter::for_job(archive, layer, notes);
             let (layer, rest) = match work {
-                Work::Fold { after, last, anchor, has_images } => {
-                    fold(&versions, writer, (after, anchor), last, has_images).await?
-                }
+                Work::Retired => return Err(Error::Unavailable("the owner is of an earlier release".into())),
+                Work::Fold { after, last, previous, contents, has_images } => (
+                    fold(&versions, writer, (after, last), (previous, contents), has_images).await?,
+                    Rest::Fold,
+                ),
                 Work::Merge { layers, images } => {
                     (versions.write_merged(writer, &find(&versions, &layers)?, images).await?, Rest::Merge)
                 }
@@ -269,24 +295,30 @@ impl Pushed {
 async fn fold(
     versions: &Versions,
     writer: LayerWriter,
-    (after, anchor): (Version, Anchor),
-    last: Commit,
+    (after, last): (Version, Commit),
+    (mut previous, contents): (Digest, Vec<Digest>),
     has_images: bool,
-) -> Result<(Layer, Rest), Error> {
+) -> Result<Layer, Error> {
     if versions.manifest().folded.version != after || versions.commit(last.version).await? != last {
         return Err(out_of_step());
     }
-    let anchor = anchor.extend(versions, after, last.version).await?;
     // A seal before the head would be behind a standby's prover, which needs the anchor at each.
     let parts = versions.state.write().memtable.seal_and_share(after);
-    let segment =
-        offload(move || Segment::join(&parts, after, last.version)).await?.ok_or_else(out_of_step)?;
-    let contents: Option<_> = segment.commits.iter().map(|it| Some(it.proof.get()?.content)).collect();
-    let contents = contents.ok_or_else(out_of_step)?;
+    let join = move || {
+        let mut segment = Segment::join(&parts, after, last.version)?;
+        (segment.commits.len() == contents.len()).then_some(())?;
+        for (each, content) in segment.commits.iter_mut().zip(contents) {
+            let proof = Proof { previous, content };
+            previous = proof.digest(each.commit.version, each.commit.time, &each.author);
+            each.proof = proof.into();
+        }
+        Some(segment)
+    };
+    let segment = offload(join).await?.ok_or_else(out_of_step)?;
     let images = if has_images { Images::Fresh(segment.open_pages(), last.version) } else { Images::None };
     let (layer, _) = versions.write_segment(writer, &segment, images).await?.finish(Kind::Changes).await?;
     offload(move || drop(segment)).await?;
-    Ok((layer, Rest::Fold(contents, anchor)))
+    Ok(layer)
 }
 
 fn find(versions: &Versions, names: &[Name]) -> Result<Vec<Layer>, Error> {

@@ -62,6 +62,7 @@ mod pushed;
 mod put_notes;
 mod read;
 mod record;
+mod replaced;
 mod replayed;
 mod reread;
 mod revision;

@@ -325,7 +325,7 @@ impl<'a> LogValue<'a> {
 /// Makes a record the head, and returns the weight of all that is not folded.
 fn append(versions: &Versions, record: Record, images: Vec<(PageNo, Page)>, has_readers: bool) -> u64 {
     let mut state = versions.state.write();
-    state.append(record, images, &versions.archive, has_readers);
+    state.append(record, images, &versions.archive, has_readers, None);
     versions.publish(&state);
     state.unfolded
 }

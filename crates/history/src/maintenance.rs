@@ -43,11 +43,15 @@ const WORTH_FOLDING: u64 = 16 << 10;
 /// this full, or a commit has waited this many times as long as it should for a checkpoint. Commits slow down only later.
 const URGENT_MEMTABLE: f64 = 4.0;
 const URGENT_FULLNESS: f64 = 0.5;
-const URGENT_LAG: f64 = 1.25;
+const URGENT_LAG: f64 = 1.1;
+/// Nor once this share of the room for replaced pages is taken.
+const URGENT_REPLACED: f64 = 0.5;
+/// About how long a new owner takes to read what one page held before a commit, which it must before it can fold that.
+const COLD_PAGE: Duration = Duration::from_micros(250);
 /// How often a busy database's packs are listed, for what a deposed owner may have written late.
 const ORPHAN_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
-/// Digests wait this long for more commits to share their work. The pages that they need are cached for longer.
+/// Digests wait this long for more commits to share their work.
 const PROOF_DELAY: Duration = Duration::from_millis(20);
 /// How long after meeting damage a database is read again, to start its chain of digests anew.
 const RESTART_INTERVAL: Duration = Duration::from_secs(3600);
@@ -231,15 +235,28 @@ impl History {
     async fn fold_and_merge(&self, may_inline: bool) -> Result<(), Error> {
         self.whereabouts().find_room().await?;
         self.whereabouts().require_room(1)?;
-        self.fold_or_inline(self.head().version, may_inline).await?;
+        self.fold_for_a_while(may_inline).await?;
         // Its cell may be full while the layers go to another, and they must not pile up there.
         let checkpointed = self.checkpoints().checkpoint().await;
         if self.has_enough_inline() {
             self.pack_inline().await?;
         }
-        // A fold can add hundreds of layers. The next one waits, and so in the end do commits, until they are few.
-        while self.merge_small().await? {}
+        // A fold can add hundreds of layers. The next one waits, and so in the end do commits, until they are few. But it
+        // does not wait beyond its time.
+        while self.merge_small().await? && self.checkpoints().recovery_lag() < self.time_to_fold() {}
         checkpointed
+    }
+
+    /// For how long a commit waits for its fold. It leaves a new owner the time to hash the commits that it finds.
+    fn time_to_fold(&self) -> Duration {
+        // A commit must be folded before it can be collected, so a short window calls for early folds.
+        // Each database has a period of its own, or those that woke together would fold together for ever.
+        let share = 1.0 - (xxh3_64(&self.id.0.to_le_bytes()) % 256) as f64 / 2560.0;
+        let state = self.versions.state.read();
+        let pages: usize =
+            state.memtable.segments_after(state.manifest.folded.version).map(|it| it.pages.len()).sum();
+        let for_recovery = self.archive.options.fold_after.saturating_sub(COLD_PAGE.mul_f64(pages as f64));
+        for_recovery.min(state.manifest.retention / 4).mul_f64(share)
     }
 
     /// Says whether there was anything to merge.
@@ -302,6 +319,7 @@ fn urgency(history: &History) -> f64 {
     let (options, unfolded) = (&history.archive.options, history.versions.published.load().unfolded);
     let between = |value: f64, calm: f64, urgent: f64| (value - calm) / (urgent - calm);
     between(unfolded as f64 / options.fold_bytes as f64, 1.0, URGENT_MEMTABLE)
+        .max(between(history.replaced.fullness(), URGENT_REPLACED / 4.0, URGENT_REPLACED))
         .max(between(history.archive.fullness(history.whereabouts().cell()), CROWDED, URGENT_FULLNESS))
         .max(between(
             history.checkpoints().recovery_lag().div_duration_f64(options.fold_after),
@@ -317,10 +335,7 @@ async fn fold_loop(mut pacer: Pacer) {
         let (options, unfolded) = (&history.archive.options, history.versions.state.read().unfolded);
         waiting_since = (unfolded > 0).then(|| waiting_since.unwrap_or_else(Instant::now));
         inline_since = history.has_inline().then(|| inline_since.unwrap_or_else(Instant::now));
-        // A commit must be folded before it can be collected, so a short window calls for early folds.
-        // Each database has a period of its own, or those that woke together would fold together for ever.
-        let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 2560.0;
-        let time_limit = options.fold_after.min(history.retention() / 4).mul_f64(share);
+        let time_limit = history.time_to_fold();
         let due = unfolded >= options.fold_bytes
             || (unfolded >= WORTH_FOLDING && history.archive.fullness(history.whereabouts().cell()) > CROWDED)
             || waiting_since.is_some_and(|since| since.elapsed() >= time_limit)
@@ -392,10 +407,7 @@ async fn prove_loop(mut pacer: Pacer) {
     let mut next_start = Instant::now();
     while let Some(history) = pacer.next().await {
         let round = async {
-            // Otherwise they come with each fold, and are computed here only for whoever asks sooner.
-            if !history.jobs.has_workers() {
-                history.proofs().prove_through(history.head().version).await?;
-            }
+            history.proofs().prove_through(history.head().version).await?;
             if history.proofs().needs_chain() && Instant::now() >= next_start {
                 let started = Box::pin(history.proofs().start_chain()).await;
                 if let Err(Error::Damaged(_)) = started {

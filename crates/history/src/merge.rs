@@ -155,7 +155,10 @@ impl Merger<'_> {
         let images = self.images_for_merge(&layers, closing).await?;
         let is_optional = closing == Closing::IfCheap && !matches!(images, Images::None);
         let write = |images| self.0.versions.write_merged(LayerWriter::new(self.0), &layers, images);
-        let merged = if let Some(delegator) = Delegator::of(self.0)
+        let is_small =
+            layers.iter().map(|it| it.bytes).sum::<u64>() <= self.0.archive.options.small_merge_bytes();
+        let delegator = if is_small { Delegator::holding_up_folds } else { Delegator::of };
+        let merged = if let Some(delegator) = delegator(self.0)
             && let Some(merged) = delegator.merge(&layers, images.clone()).await
         {
             merged

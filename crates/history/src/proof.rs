@@ -1,19 +1,21 @@
 //! The chain of digests.
 //!
 //! A version's digests are a function of what has been logged, so any owner arrives at the same ones, and no
-//! commit waits for them. The *prover* follows the memtable a moment behind the head. Fold waits for it, stores the
-//! digests beside the commits, and puts the *anchor* in the manifest, from which the next owner goes on. A follower has
-//! a prover too, and brings it along when it takes over.
+//! commit waits for them. The *prover* follows the memtable a moment behind the head, with the contents that commits have
+//! [replaced](crate::replaced). Fold takes what it has proved, stores the digests beside the commits, and puts the *anchor* in the
+//! manifest, from which the next owner goes on. A follower has a prover too, and brings it along when it takes over.
 
 use std::collections::{HashMap, VecDeque};
 
+use futures::future::try_join_all;
 use pagefold_format::proof::{ContentHash, Digest, ORIGIN, Proof};
 use pagefold_format::{Author, Page, PageNo, PageSet, Version};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::manifest::Manifest;
-use crate::memtable::Segment;
 use crate::offload::offload;
+use crate::replaced::Replaced;
 use crate::revision::Revision;
 use crate::spare_time::give_way;
 use crate::state::State;
@@ -22,7 +24,10 @@ use crate::{Commit, Error, Follower, History, Staged, Versions};
 /// A fold or a fork may wait for this much to be read and hashed.
 const SMALL_BYTES: u64 = 64 << 20;
 /// The pages of one round. They are gathered under the history's lock, and held in memory twice.
-const ROUND_PAGES: u32 = 512;
+const ROUND_PAGES: u32 = 4096;
+const ROUND_BYTES: u32 = 16 << 20;
+/// The earlier contents that are not at hand are read in parts of this many pages, all at once.
+const PAGES_OF_A_READ: usize = 1024;
 /// One commit with more is a round by itself, up to this many bytes. Beyond that its pages are read from the packs, twice.
 const LONE_BYTES: u32 = 32 << 20;
 /// Hashing fewer bytes than this takes less time than waking another thread to do it.
@@ -48,21 +53,6 @@ enum Content {
 impl Anchor {
     pub fn due(digest: Digest) -> Self {
         Self { digest, content: Content::Due }
-    }
-
-    /// How much must be read before the next commit is hashed, if this is of a file of that size. `None` if the hash is lost.
-    pub fn bytes_to_read(&self, file_size: u64) -> Option<u64> {
-        match self.content {
-            Content::Known(_) => Some(0),
-            Content::Due => Some(file_size),
-            Content::Lost => None,
-        }
-    }
-
-    /// Gives the commits after the version that this is of their digests, and returns the anchor at the `last`.
-    pub async fn extend(self, versions: &Versions, version: Version, last: Version) -> Result<Self, Error> {
-        let mut prover = Prover { version, anchor: self, passed: VecDeque::new() };
-        prover.advance(versions, last).await.map(|()| prover.anchor)
     }
 }
 
@@ -98,22 +88,35 @@ impl Prover {
         followers.filter(fits).or_else(|| Self::after(&state.manifest))
     }
 
-    /// It may be cancelled, or fail, at any point: it changes only at the end of a round.
-    async fn advance(&mut self, versions: &Versions, to: Version) -> Result<(), Error> {
-        while self.version < to {
-            let round = versions.state.read().round(self.version, to);
-            let Round { starts_segment, commits, changes } = round
-                .ok_or_else(|| Error::Unavailable("the commits to be hashed have been folded".into()))?;
-            if starts_segment && self.passed.back().is_none_or(|(version, _)| *version < self.version) {
-                self.passed.push_back((self.version, self.anchor.clone()));
-            }
-            if let Some((content, digests)) = versions.hash_round(self, &commits, changes).await? {
-                let digest = versions.link(self.anchor.digest, &commits, digests);
-                self.anchor = Anchor { digest, content: Content::Known(content) };
-            }
-            self.version = commits[commits.len() - 1].0.version;
-            tokio::task::yield_now().await;
+    /// Does one round, up to `to` at most. It may be cancelled, or fail, at any point: it changes only at the end.
+    async fn step(
+        &mut self,
+        versions: &Versions,
+        to: Version,
+        replaced: Option<&Replaced>,
+    ) -> Result<(), Error> {
+        let round = versions.state.read().round(self.version, to);
+        let Round { starts_segment, commits, changes } =
+            round.ok_or_else(|| Error::Unavailable("the commits to be hashed have been folded".into()))?;
+        if starts_segment && self.passed.back().is_none_or(|(version, _)| *version < self.version) {
+            self.passed.push_back((self.version, self.anchor.clone()));
         }
+        let mut written = Vec::new();
+        if let Some(Hashed { content, digests, pages }) =
+            versions.hash_round(self, &commits, changes, replaced).await?
+        {
+            let digest = versions.link(self.anchor.digest, &commits, digests);
+            (self.anchor, written) = (Anchor { digest, content: Content::Known(content) }, pages);
+        }
+        self.version = commits[commits.len() - 1].0.version;
+        if let Some(replaced) = replaced {
+            let state = versions.state.read();
+            let written = written.iter().filter(|_| state.is_quiet_since(self.version));
+            let until = |page| state.memtable.next_change(page, self.version);
+            replaced
+                .pass(self.version, written.filter_map(|(no, page)| Some((*no, page.clone(), until(*no)?))));
+        }
+        tokio::task::yield_now().await;
         Ok(())
     }
 
@@ -129,6 +132,15 @@ struct Round {
     changes: Changes,
 }
 
+/// What a round comes to.
+struct Hashed {
+    content: ContentHash,
+    /// Each commit's content digest.
+    digests: Vec<Digest>,
+    /// What it leaves in the pages that it has written, if that is at hand.
+    pages: Vec<(PageNo, Page)>,
+}
+
 enum Changes {
     /// For each commit, all that it did.
     Small(Vec<Vec<(PageNo, Revision)>>),
@@ -142,7 +154,9 @@ impl State {
         let segment = self.memtable.segments_after(from).next().filter(|_| self.memtable.covers(from))?;
         let start = segment.commits.partition_point(|each| each.commit.version <= from);
         let staged = segment.staged.as_ref().filter(|_| start == 0);
-        let (mut commits, mut changes, mut room) = (Vec::new(), Vec::new(), ROUND_PAGES);
+        let page_size = segment.commits[start].commit.shape.page_size.bytes() as u32;
+        let (mut commits, mut changes) = (Vec::new(), Vec::new());
+        let mut room = ROUND_PAGES.min(ROUND_BYTES / page_size);
         for each in
             segment.commits[start..].iter().take_while(|it| staged.is_none() && it.commit.version <= to)
         {
@@ -185,47 +199,42 @@ impl Proofs<'_> {
 
     pub(crate) async fn prove_through(self, version: Version) -> Result<(), Error> {
         self.start_chain_if_small().await?;
-        match &mut *self.0.prover.lock().await {
-            Some(prover) => self.advance(prover, version.min(self.0.head().version)).await,
-            None => Ok(()),
+        let version = version.min(self.0.head().version);
+        // The lock is free between two rounds, for a fold that can wait no longer.
+        loop {
+            match &mut *self.0.prover.lock().await {
+                Some(prover) if prover.version < version => self.step(prover, version).await?,
+                Some(_) => return Ok(()),
+                None => {
+                    self.0.replaced.pass(version, std::iter::empty());
+                    return Ok(());
+                }
+            }
         }
     }
 
-    /// The anchor at the end of the oldest segment that is not folded.
-    pub(crate) async fn anchor_for_fold(self, last: Version) -> Result<Option<Anchor>, Error> {
+    /// The anchor at the end of the oldest segment that is not folded, which goes up to `last`. If the prover is still within that
+    /// segment at the `deadline`, the segment is made to end there.
+    pub(crate) async fn anchor_for_fold(
+        self,
+        last: Version,
+        deadline: Option<Instant>,
+    ) -> Result<Option<Anchor>, Error> {
         let mut prover = self.0.prover.lock().await;
         // The write that started the chain may have been settled by someone other than its maker.
         *prover = prover.take().or_else(|| Prover::after(&self.0.manifest()));
         let Some(prover) = &mut *prover else { return Ok(None) };
-        self.advance(prover, last).await?;
+        let folded = self.0.manifest().folded.version;
+        while prover.version < last {
+            if prover.version > folded && deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                self.0.versions.state.write().memtable.seal_at(prover.version);
+                return Ok(Some(prover.anchor.clone()));
+            }
+            self.step(prover, last).await?;
+        }
         prover.passed.retain(|(version, _)| *version >= last);
         let passed = prover.passed.front().filter(|(version, _)| *version == last);
         Ok(Some(passed.map_or(&prover.anchor, |(_, anchor)| anchor).clone()))
-    }
-
-    /// Takes the digests that a relay has computed for the oldest segment that is not folded, between two anchors.
-    pub(crate) async fn adopt_digests(
-        self,
-        segment: &Segment,
-        start: &Anchor,
-        contents: Vec<Digest>,
-        end: &Anchor,
-    ) {
-        let mut prover = self.0.prover.lock().await;
-        let mut digest = start.digest;
-        for (metadata, content) in segment.commits.iter().zip(contents) {
-            let proof = Proof { previous: digest, content };
-            assert_eq!(*metadata.proof.get_or_init(|| proof), proof, "a digest never changes");
-            digest = proof.digest(metadata.commit.version, metadata.commit.time, &metadata.author);
-        }
-        assert_eq!(digest, end.digest, "a relay has the same commits");
-        let version = segment.last().expect("no segment is empty").version;
-        match &mut *prover {
-            Some(prover) if prover.version > version => {
-                prover.passed.retain(|(passed, _)| *passed >= version)
-            }
-            prover => *prover = Some(Prover { version, anchor: end.clone(), passed: VecDeque::new() }),
-        }
     }
 
     /// The anchor at a pinned version that has been folded. Little is read, whatever the database's size.
@@ -298,16 +307,15 @@ impl Proofs<'_> {
         Ok(())
     }
 
-    async fn advance(self, prover: &mut Prover, to: Version) -> Result<(), Error> {
-        loop {
-            match prover.advance(&self.0.versions, to).await {
-                // Fold must go on, or the damage would stop every commit.
-                Err(error @ Error::Damaged(_)) => {
-                    tracing::error!(database = %self.0.id, %error, "commits get no digests until the damage is gone");
-                    prover.lose_content();
-                }
-                outcome => return outcome,
+    async fn step(self, prover: &mut Prover, to: Version) -> Result<(), Error> {
+        match prover.step(&self.0.versions, to, Some(&self.0.replaced)).await {
+            // Fold must go on, or the damage would stop every commit.
+            Err(error @ Error::Damaged(_)) => {
+                tracing::error!(database = %self.0.id, %error, "commits get no digests until the damage is gone");
+                prover.lose_content();
+                Ok(())
             }
+            outcome => outcome.inspect_err(|_| self.0.replaced.note_outage()),
         }
     }
 }
@@ -320,7 +328,11 @@ impl Follower {
         self.prover = Prover::resume(self.prover.take(), &versions.state.read());
         match &mut self.prover {
             Some(prover) if matches!(prover.anchor.content, Content::Known(_)) => {
-                prover.advance(&versions, versions.head().version).await
+                let head = versions.head().version;
+                while prover.version < head {
+                    prover.step(&versions, head, None).await?;
+                }
+                Ok(())
             }
             _ => Ok(()),
         }
@@ -357,13 +369,14 @@ impl Versions {
         digest
     }
 
-    /// The content hash after a round, and each of its commits' content digest. `None` if the hash is lost.
+    /// `None` if the content hash is lost.
     async fn hash_round(
         &self,
         prover: &Prover,
         commits: &[(Commit, Author)],
         changes: Changes,
-    ) -> Result<Option<(ContentHash, Vec<Digest>)>, Error> {
+        replaced: Option<&Replaced>,
+    ) -> Result<Option<Hashed>, Error> {
         let known = match &prover.anchor.content {
             Content::Known(content) => Some(content),
             Content::Due => None,
@@ -377,7 +390,7 @@ impl Versions {
         let commits: Vec<_> = commits.iter().map(|(commit, _)| *commit).collect();
         match changes {
             Changes::Small(changes) => {
-                let pages = self.replaced(&before, &changes).await?;
+                let pages = self.contents_before(&before, &changes, replaced).await?;
                 let bytes = changes.iter().map(Vec::len).sum::<usize>() * before.shape.page_size.bytes();
                 let work = move || hash_revisions(content, pages, commits.into_iter().zip(changes));
                 if bytes <= INLINE_BYTES { work() } else { offload(work).await? }.map(Some)
@@ -393,17 +406,18 @@ impl Versions {
                     touched -= staged.pages();
                 }
                 Box::pin(self.rehash(&mut content, &touched, &before, &commits[0])).await?;
-                let digest = content.digest(&commits[0].shape);
-                Ok(Some((content, vec![digest])))
+                let digests = vec![content.digest(&commits[0].shape)];
+                Ok(Some(Hashed { content, digests, pages: Vec::new() }))
             }
         }
     }
 
-    /// What the pages that a round changes held before it. They have just been superseded, and so are cached.
-    async fn replaced(
+    /// What the pages that a round changes held before it.
+    async fn contents_before(
         &self,
         before: &Commit,
         changes: &[Vec<(PageNo, Revision)>],
+        replaced: Option<&Replaced>,
     ) -> Result<Vec<(PageNo, Page)>, Error> {
         let free = self.free_pages(before.version).await?;
         let mut pages: Vec<_> = changes.iter().flatten().map(|(page, _)| *page).collect();
@@ -412,8 +426,11 @@ impl Versions {
         drop(free);
         pages.sort_unstable();
         pages.dedup();
-        let stored = self.read_many(&pages, before.version).await?;
-        Ok(pages.into_iter().zip(stored).filter_map(|(page, stored)| Some((page, stored?.page))).collect())
+        let mut found = replaced.map(|it| it.find(&mut pages, before.version)).unwrap_or_default();
+        let reads = pages.chunks(PAGES_OF_A_READ).map(|part| self.read_many(part, before.version));
+        let stored = try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten();
+        found.extend(pages.iter().zip(stored).filter_map(|(page, stored)| Some((*page, stored?.page))));
+        Ok(found)
     }
 
     async fn hash_whole(&self, commit: &Commit) -> Result<ContentHash, Error> {
@@ -443,7 +460,7 @@ fn hash_revisions(
     mut content: ContentHash,
     pages: Vec<(PageNo, Page)>,
     commits: impl Iterator<Item = (Commit, Vec<(PageNo, Revision)>)>,
-) -> Result<(ContentHash, Vec<Digest>), Error> {
+) -> Result<Hashed, Error> {
     let hashed = |number, page: Page| (ContentHash::of_page(number, &page), page);
     let mut pages: HashMap<_, _> =
         pages.into_iter().map(|(number, page)| (number, hashed(number, page))).collect();
@@ -465,5 +482,9 @@ fn hash_revisions(
         }
         digests.push(content.digest(&commit.shape));
     }
-    Ok((content, digests))
+    Ok(Hashed {
+        content,
+        digests,
+        pages: pages.into_iter().map(|(number, (_, page))| (number, page)).collect(),
+    })
 }

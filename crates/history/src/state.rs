@@ -11,6 +11,7 @@ use crate::cache::{CacheGeneration, PageCache};
 use crate::extras::Backdated;
 use crate::manifest::Manifest;
 use crate::record::{CommitMetadata, Runs, flip};
+use crate::replaced::Replaced;
 use crate::revision::{Built, Revision};
 use crate::steps::Steps;
 use crate::witness::Disputes;
@@ -103,13 +104,14 @@ impl State {
     }
 
     /// Returns the weight that the record adds. An image that is left out is not cached; it may be left
-    /// out only for a delta. The pages that it replaces stay in the cache only if it `has_readers`.
+    /// out only for a delta. The pages that it replaces stay in the cache only if it `has_readers`. An owner has them `replaced` too.
     pub fn append(
         &mut self,
         record: Record,
         mut images: Vec<(PageNo, Page)>,
         archive: &Archive,
         has_readers: bool,
+        replaced: Option<&Replaced>,
     ) -> u64 {
         let (cache, segment_weight) = (&archive.pages, archive.segment_weight());
         let Record { commit, mut changes, mut staged, author } = record;
@@ -142,6 +144,8 @@ impl State {
             self.memtable.open.free = self.free.clone();
         }
 
+        let had_content = |page: PageNo| replaced.is_some() && page.0 <= kept && !self.free.contains(page.0);
+        let had_content = Vec::from_iter(changes.iter().map(|(page, _)| had_content(*page)));
         let inline = changes.iter().map(|(page, _)| page.0);
         let (touched, flipped) = if starts_segment || kept < before.page_count {
             let mut pages = pages_above(kept, before.page_count) | &unwritten;
@@ -160,17 +164,22 @@ impl State {
         self.memtable.open.commits.push(metadata);
         let mut prepared = self.memtable.take_prepared().map(Vec::into_iter);
         assert!(prepared.as_ref().is_none_or(|it| it.len() == changes.len()), "another record was prepared");
-        for (page, change) in changes {
+        let mut contents = Vec::new();
+        for ((page, change), had_content) in changes.into_iter().zip(had_content) {
             let logged = change.weight();
-            let revision = prepared.as_mut().and_then(Iterator::next).unwrap_or_else(|| {
+            let (revision, old) = prepared.as_mut().and_then(Iterator::next).unwrap_or_else(|| {
                 let image =
                     images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);
                 revise(page, commit.version, change, image, (cache, self.cache_generation), has_readers)
             });
+            contents.extend(had_content.then_some((page, old)));
             // A commit can free thousands of pages for a few bytes, so what indexes them has to count.
             let in_memory = if matches!(revision, Revision::Free) { INDEX_WEIGHT } else { revision.weight() };
             weight += in_memory.max(logged);
             self.memtable.open.pages.entry(page).or_default().push((commit.version, revision));
+        }
+        if let Some(replaced) = replaced {
+            replaced.note(commit.version, contents);
         }
         self.memtable.open.weight += weight as u64;
         self.unfolded += weight as u64;
@@ -225,7 +234,8 @@ impl State {
 }
 
 /// Updates the cache, and chooses how the change is kept. A delta whose chain is long, or of unknown
-/// length, becomes an image here, where the page is at hand, so that fold never has to read one.
+/// length, becomes an image here, where the page is at hand, so that fold never has to read one. It also gives the
+/// content that the change replaces, if the cache had that.
 fn revise(
     page: PageNo,
     version: Version,
@@ -233,7 +243,7 @@ fn revise(
     image: Option<&Page>,
     (cache, generation): (&PageCache, CacheGeneration),
     has_readers: bool,
-) -> Revision {
+) -> (Revision, Option<Stored>) {
     let old = cache.live(generation, page);
     let (revision, chain) = match (change, image) {
         (Change::Free, _) => (Revision::Free, None),
@@ -249,6 +259,7 @@ fn revise(
             (Revision::Image(image.expect("an image comes expanded").clone()), Some(0))
         }
     };
+    let replaced = old.as_ref().map(|old| old.stored.clone());
     // First, so that a reader finds it in one place or the other.
     if let Some(old) = old.filter(|_| has_readers) {
         cache.set_superseded(generation, page, version, old);
@@ -263,7 +274,7 @@ fn revise(
         }
         None => cache.forget_live(generation, page),
     }
-    revision
+    (revision, replaced)
 }
 
 /// The pages that enter the file unwritten. They are recorded as free, which hides whatever they held before

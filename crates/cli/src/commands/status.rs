@@ -8,7 +8,8 @@ use crate::output::Format;
 
 /// Check every node, and say what is wrong
 ///
-/// Succeeds only if every node is up and every replica has caught up.
+/// Succeeds only if every node is up, every replica has caught up, and a recovery would lose no more than the last
+/// minute.
 #[derive(clap::Args)]
 pub struct Args {
     /// Ask this supervisor instead of a server, as when no server is up

@@ -12,7 +12,7 @@ use pagefold_format::{Page, PageNo, Version};
 use super::{revise, unwritten};
 use crate::memtable::Memtable;
 use crate::revision::Revision;
-use crate::{Commit, History, Record};
+use crate::{Commit, History, Record, Stored};
 
 /// The memtable, and the commits that are prepared to follow it. All that it tells of those is which pages they have replaced
 /// in the cache.
@@ -26,8 +26,8 @@ struct Batch {
     last: Commit,
     /// Each page that it changes, with each version that does, in order.
     changes: Vec<(PageNo, Version)>,
-    /// For each commit that is left, in the order of its pages.
-    revisions: VecDeque<Vec<Revision>>,
+    /// For each commit that is left, in the order of its pages, and what they replace.
+    revisions: VecDeque<Vec<(Revision, Option<Stored>)>>,
 }
 
 impl History {
@@ -104,7 +104,7 @@ impl GrowingMemtable {
     }
 
     /// The revisions of the commit after the head, if that was prepared.
-    pub(super) fn take_prepared(&mut self) -> Option<Vec<Revision>> {
+    pub(super) fn take_prepared(&mut self) -> Option<Vec<(Revision, Option<Stored>)>> {
         let batch = self.ahead.front_mut()?;
         let revisions = batch.revisions.pop_front().expect("a batch is prepared before it is appended");
         if batch.revisions.is_empty() {

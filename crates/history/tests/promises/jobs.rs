@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use crate::pushed::Relay;
 use crate::world::{DAY, Database, World};
 
-type Order = (Bytes, Bytes, oneshot::Sender<Result<Bytes, String>>);
+pub type Order = (Bytes, Bytes, oneshot::Sender<Result<Bytes, String>>);
 
 /// Leaves each job to the test.
 struct Orders(mpsc::UnboundedSender<Order>);
@@ -30,7 +30,7 @@ impl Workers for Orders {
     }
 }
 
-async fn employ(world: &World, db: &mut Database) -> (Relay, mpsc::UnboundedReceiver<Order>) {
+pub async fn employ(world: &World, db: &mut Database) -> (Relay, mpsc::UnboundedReceiver<Order>) {
     let (sender, orders) = mpsc::unbounded_channel();
     db.history.use_workers(Arc::new(Orders(sender)));
     (Relay::attach(world, db).await, orders)

@@ -9,6 +9,7 @@ mod follower;
 mod forgery;
 mod interruptions;
 mod jobs;
+mod lag;
 mod log;
 mod mend;
 mod model;

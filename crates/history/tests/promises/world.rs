@@ -68,6 +68,8 @@ pub struct Stores {
     pub sizes: Mutex<BTreeMap<String, u64>>,
     /// If set, it chooses how long each request and each answer is on its way.
     pub delays: Mutex<Option<Rng>>,
+    /// The milliseconds that each read of a pack takes besides.
+    pub read_millis: AtomicU64,
     /// The next read of a pack takes this, and waits for it.
     pub next_read: Mutex<Option<oneshot::Receiver<()>>>,
 }
@@ -167,6 +169,9 @@ impl PackStore for Stores {
         self.bytes_got.fetch_add(range.end - range.start, SeqCst);
         let held = self.next_read.lock().take();
         OptionFuture::from(held).await;
+        if let millis @ 1.. = self.read_millis.load(SeqCst) {
+            tokio::time::sleep(Duration::from_millis(millis)).await;
+        }
         self.delayed(self.reach_packs()?.get_range(name, range)).await
     }
 
@@ -237,6 +242,7 @@ impl World {
             disks: Mutex::default(),
             sizes: Mutex::default(),
             delays: None.into(),
+            read_millis: 0.into(),
             next_read: None.into(),
         });
         let options = Options {

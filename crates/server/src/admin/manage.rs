@@ -163,7 +163,9 @@ impl Node {
                 }
                 None => {
                     self.marked.get().map_or(Ok(()), |packs| packs.health())?;
-                    admin::Answer::Described(self.describe()?)
+                    let words = self.describe()?;
+                    crate::recovery::unless_at_risk(&self.owners, grant)?;
+                    admin::Answer::Described(words)
                 }
             },
             Cluster::Dropped(request) => {

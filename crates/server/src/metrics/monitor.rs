@@ -172,13 +172,7 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
     ] {
         registry.register(name, help, ConstGauge::new(f64::from(value)));
     }
-    let lag = node
-        .owners
-        .serving()
-        .iter()
-        .map(|owner| owner.history().checkpoints().recovery_lag())
-        .max()
-        .unwrap_or_default();
+    let lag = crate::recovery::longest_lag(&node.owners).map(|(lag, _)| lag).unwrap_or_default();
     let help = "The age of the oldest commit that is not yet in a checkpoint";
     registry.register("recovery_lag_seconds", help, ConstGauge::new(lag.as_secs_f64()));
     if let Some((_, age)) = node.backups.last().await {

@@ -1,5 +1,6 @@
 //! A server without its sockets, on one thread. Nothing else runs until a test waits, so requests pile up at will.
 
+mod at_risk;
 mod lookups;
 mod panics;
 mod placement;

@@ -336,7 +336,7 @@ impl Standbys {
                 // What fails is tried again after the next step.
                 _ = timeout(FOLLOW_EVERY, follower.preload()).await;
             }
-            // An owner with relays gets its digests with each fold, and so will the next.
+            // One that only relays leaves its cores to its clients.
             if duty > least {
                 _ = timeout(FOLLOW_EVERY, in_spare_time(Arc::new(|| 0.0), follower.prove())).await;
             }

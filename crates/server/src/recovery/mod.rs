@@ -1,6 +1,7 @@
 //! A server's part in backups and recovery. The `pagefold-recovery` crate decides what to do; these steps make sure
 //! that whatever it asks, no database that the cluster has is harmed.
 
+mod at_risk;
 mod backups;
 mod borrowers;
 mod calls;
@@ -21,6 +22,7 @@ use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State, Untold};
 use pagefold_protocol::{Name, Refusal};
 
+pub use self::at_risk::{longest_lag, unless_at_risk};
 pub use self::backups::Backups;
 pub use self::borrowers::Borrowers;
 pub use self::calls::{Calls, Contacts};

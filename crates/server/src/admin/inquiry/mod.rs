@@ -17,7 +17,7 @@ use crate::request::refusal;
 /// The most memory that one inquiry takes, its answer included.
 pub const BYTES: usize = 16 << 20;
 
-/// Commits are listed without their digests if those take longer than this, as after a large fork.
+/// The client is told to ask again if the digests take longer than this, as after a large fork.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(5);
 /// Enough for the versions of a small page that one read finds.
 const WRITERS_BYTES: usize = 4 << 20;
@@ -72,14 +72,14 @@ async fn log(sight: Sight<'_>, newest: Version, oldest: Version) -> Result<Findi
     if oldest > newest {
         return Ok(Finding::Commits(Vec::new()));
     }
-    prove(history, newest).await;
+    prove(history, newest).await?;
     let summaries = history.versions().commits(oldest..=newest).await?;
     Ok(Finding::Commits(summaries.into_iter().rev().map(|it| attested(sight.censor(it))).collect()))
 }
 
 async fn commits(sight: Sight<'_>, versions: Vec<Version>) -> Result<Finding, Error> {
     let history = sight.history;
-    prove(history, versions.iter().copied().max().unwrap_or_default()).await;
+    prove(history, versions.iter().copied().max().unwrap_or_default()).await?;
     let mut commits = Vec::with_capacity(versions.len());
     for version in versions {
         commits.push(attested(
@@ -102,10 +102,10 @@ async fn timeline(sight: Sight<'_>, times: Vec<Timestamp>) -> Result<Finding, Er
     Ok(Finding::Versions(versions))
 }
 
-async fn prove(history: &History, version: Version) {
-    if let Ok(Err(error)) = tokio::time::timeout(PROOF_TIMEOUT, history.proofs().prove(version)).await {
-        tracing::debug!(%error, "listed commits without their digests");
-    }
+/// After this, a commit that has no digest never gets one.
+async fn prove(history: &History, version: Version) -> Result<(), Error> {
+    let is_late = |_| Error::Unavailable("the digests of the newest commits are still being computed".into());
+    tokio::time::timeout(PROOF_TIMEOUT, history.proofs().prove(version)).await.map_err(is_late)?
 }
 
 fn gap(pagefold_history::Gap { after, through, resumes, resumed }: pagefold_history::Gap) -> Gap {
