@@ -56,6 +56,8 @@ def fill():
     edit("shop", "B")
     pagefold("gc", "shop")
     pagefold("fork", "shop", "fork")
+    # A fork begins with a commit that clears what its parent had deleted.
+    commit("fork", "SELECT 1")
     pagefold("retention", "fork", FOR_EVER)
     edit("fork", "C")
     edit("shop", "D")
