@@ -8,6 +8,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use pagefold_format::CommitId;
 use pagefold_protocol::stopwatch::Machine;
 
+use crate::busy::{BusyHandler, GRACE};
 use crate::cache::Cache;
 use crate::net::{Credentials, Departure, Network};
 use crate::statement_prefetch::KeyModels;
@@ -77,6 +78,13 @@ impl Client {
             let after = [Self::new(settings.clone())?].into_iter().chain(kept.cloned());
             CLIENTS.compare_and_swap(&before, Some(Arc::new(after.collect())));
         }
+    }
+
+    /// The busy handler of a call that has none of the application's. It waits out an overload as it would an outage.
+    pub(crate) fn patience(&self) -> impl BusyHandler + use<> {
+        // One that allows more than the timeout is not turned away early for a crowd.
+        let mut allowance = Some(self.0.settings.timeout.saturating_add(2 * GRACE));
+        move || allowance.take()
     }
 
     pub(crate) fn all_shared() -> Vec<Self> {

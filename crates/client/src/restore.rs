@@ -25,7 +25,7 @@ impl Admin {
             )
         };
         let (mut past, mut live) = (open(at)?, open(At::Latest)?);
-        past.begin(Purpose::Read, &mut || None)?;
+        past.begin(Purpose::Read, &mut self.client.patience())?;
         if past.size() == 0 {
             return Err(Error::Invalid(format!("{name} was empty then; drop it instead")));
         }
