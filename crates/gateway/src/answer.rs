@@ -32,7 +32,7 @@ pub struct Room(Charge);
 /// What a statement has given.
 #[derive(Default)]
 pub struct Rows {
-    /// As JSON.
+    /// As JSON, or empty for none.
     pub columns: String,
     /// An array of values on each line.
     lines: Vec<u8>,
@@ -123,6 +123,10 @@ impl Rows {
         room.take(2)
     }
 
+    fn columns(&self) -> &str {
+        if self.columns.is_empty() { "[]" } else { &self.columns }
+    }
+
     fn lines(&self) -> impl Iterator<Item = &[u8]> {
         self.lines.split(|byte| *byte == b'\n').filter(|line| !line.is_empty())
     }
@@ -133,7 +137,7 @@ impl Rows {
     }
 
     fn write(&self, out: &mut Vec<u8>) -> io::Result<()> {
-        write!(out, r#"{{"cols":{},"rows":"#, self.columns)?;
+        write!(out, r#"{{"cols":{},"rows":"#, self.columns())?;
         write_list(out, self.lines(), Write::write_all)?;
         self.write_end(out)
     }
@@ -153,8 +157,15 @@ impl Write for Length {
     }
 }
 
+/// Python's client ends a cursor's line at each of the characters that this escapes.
 pub fn json(value: &impl Serialize) -> String {
-    serde_json::to_string(value).expect("it has no map")
+    let text = serde_json::to_string(value).expect("it has no map");
+    match text.is_ascii() {
+        true => text,
+        false => {
+            text.replace('\u{85}', r"\u0085").replace('\u{2028}', r"\u2028").replace('\u{2029}', r"\u2029")
+        }
+    }
 }
 
 fn write_list<T>(
@@ -229,7 +240,7 @@ fn write_step(out: &mut Vec<u8>, step: usize, outcome: &Outcome) -> io::Result<(
             writeln!(out, r#"{{"type":"step_error","step":{step},"error":{}}}"#, json(failure))
         }
         Some(Ok(rows)) => {
-            writeln!(out, r#"{{"type":"step_begin","step":{step},"cols":{}}}"#, rows.columns)?;
+            writeln!(out, r#"{{"type":"step_begin","step":{step},"cols":{}}}"#, rows.columns())?;
             for line in rows.lines() {
                 [br#"{"type":"row","row":"#, line, b"}\n"].iter().try_for_each(|part| out.write_all(part))?;
             }

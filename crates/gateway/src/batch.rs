@@ -5,46 +5,50 @@
 use std::time::{Duration, Instant};
 
 use crate::answer::{Outcome, Room};
-use crate::connection::{Connection, Mark, begins_with};
+use crate::connection::Mark;
 use crate::failure::{Failure, Kind};
 use crate::request::{Condition, Step};
+use crate::session::Session;
+use crate::verb::{Verb, begins_with};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(64);
 
 /// Where a transaction has begun.
-#[derive(Clone, Copy)]
 struct Start {
     step: usize,
     mark: Mark,
     room: usize,
 }
 
-/// `texts` has each step's SQL. A failure that ends the stream is the last outcome.
+/// `texts` has each step's SQL.
 pub fn run(
-    db: &mut Connection,
+    session: &mut Session,
     steps: &[Step],
     texts: &[&str],
     room: &mut Room,
     deadline: Instant,
 ) -> Vec<Outcome> {
-    let last_commit = texts.iter().rposition(|sql| begins_with(sql, &["commit", "end"]));
+    let last_commit = texts.iter().rposition(|sql| Verb::of(sql) == Verb::Commit);
+    let has_pragma = texts.iter().any(|sql| begins_with(sql, &["pragma", "explain"]));
     let (mut outcomes, mut start, mut pause) = (Vec::new(), None, FIRST_PAUSE);
     while let Some(Step { condition, stmt }) = steps.get(outcomes.len()) {
         let (step, sql) = (outcomes.len(), texts[outcomes.len()]);
-        if !condition.as_ref().is_none_or(|it| holds(it, &outcomes, db)) {
+        if !condition.as_ref().is_none_or(|it| holds(it, &outcomes, session)) {
             outcomes.push(None);
             continue;
         }
-        if db.is_autocommit() {
-            start = begins_with(sql, &["begin"]).then(|| Start { step, mark: db.mark(), room: room.used() });
+        if session.is_autocommit() {
+            let db = session.connection().ok().filter(|_| Verb::of(sql) == Verb::Begin);
+            start = db.and_then(|db| db.mark(has_pragma)).map(|mark| Start { step, mark, room: room.used() });
         }
-        let result = db.execute(sql, &stmt.arguments, stmt.wants_rows, room);
+        let result = session.execute(sql, &stmt.arguments, stmt.wants_rows, room);
         let kind = result.as_ref().err().map(|failure| failure.kind);
-        if let Some(start) = start.filter(|_| kind == Some(Kind::Busy) && last_commit >= Some(step))
+        if let Some(start) = start.as_ref().filter(|_| kind == Some(Kind::Busy) && last_commit >= Some(step))
             && Instant::now() + LONGEST_PAUSE < deadline
-            && db.has_lost_since(start.mark)
-            && db.go_back_to(start.mark)
+            && let Ok(db) = session.connection()
+            && db.has_lost_since(&start.mark)
+            && db.go_back_to(&start.mark)
         {
             outcomes.truncate(start.step);
             room.go_back_to(start.room);
@@ -52,12 +56,7 @@ pub fn run(
             pause = LONGEST_PAUSE.min(2 * pause);
             continue;
         }
-        let result = result.map_err(|failure| room.charged(failure));
-        let is_last = result.as_ref().is_err_and(|failure| failure.kind.ends_stream());
-        outcomes.push(Some(result));
-        if is_last {
-            break;
-        }
+        outcomes.push(Some(result.map_err(|failure| session.note(failure, room))));
     }
     outcomes
 }
@@ -78,13 +77,13 @@ pub fn check(steps: &[Step]) -> Result<(), Failure> {
     }
 }
 
-fn holds(condition: &Condition, outcomes: &[Outcome], db: &Connection) -> bool {
+fn holds(condition: &Condition, outcomes: &[Outcome], session: &Session) -> bool {
     match condition {
         Condition::Ok { step } => matches!(outcomes[*step], Some(Ok(_))),
         Condition::Error { step } => matches!(outcomes[*step], Some(Err(_))),
-        Condition::Not { cond } => !holds(cond, outcomes, db),
-        Condition::And { conds } => conds.iter().all(|it| holds(it, outcomes, db)),
-        Condition::Or { conds } => conds.iter().any(|it| holds(it, outcomes, db)),
-        Condition::IsAutocommit => db.is_autocommit(),
+        Condition::Not { cond } => !holds(cond, outcomes, session),
+        Condition::And { conds } => conds.iter().all(|it| holds(it, outcomes, session)),
+        Condition::Or { conds } => conds.iter().any(|it| holds(it, outcomes, session)),
+        Condition::IsAutocommit => session.is_autocommit(),
     }
 }

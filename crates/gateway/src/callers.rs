@@ -1,23 +1,21 @@
 //! The tokens that are in use. Nothing that a token guards is shared with another, even of the same tenant.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use pagefold_access::{Access, BadToken, Grant, Keyring};
-use pagefold_client::Name;
+use pagefold_client::{Client, Name, Settings};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::connection::Connection;
 use crate::failure::{Failure, Kind};
 use crate::memory::Account;
 
 /// Each has a page cache and links.
 const MOST: usize = 512;
 const LONGEST_TOKEN: usize = 8192;
-const MOST_SPARES: usize = 256;
-/// How long a spare connection is kept, and a token that is not in use.
+/// How long a token is kept that is not in use.
 const KEPT_FOR: Duration = Duration::from_secs(30);
 
 pub struct Callers {
@@ -42,8 +40,8 @@ pub struct Caller {
     pub account: Arc<Account>,
     /// What the token grants, and the keyring as it was when it last vouched for that.
     grant: Option<(Grant, Mutex<watch::Receiver<Keyring>>)>,
-    /// Connections that are as new, the latest last.
-    spares: Mutex<Vec<(Name, Instant, Connection)>>,
+    /// Held here, its links and pages outlast each stream.
+    client: OnceLock<Client>,
 }
 
 impl Callers {
@@ -95,30 +93,16 @@ impl Callers {
             known.accounts.get(&tenant).and_then(Weak::upgrade).unwrap_or_else(|| self.memory.share());
         known.accounts.insert(tenant.clone(), Arc::downgrade(&account));
         let caller =
-            Arc::new(Caller { token: token.into(), tenant, account, grant, spares: Mutex::default() });
+            Arc::new(Caller { token: token.into(), tenant, account, grant, client: OnceLock::new() });
         Ok(known.callers.entry(token.into()).or_insert((caller, Instant::now())).0.clone())
     }
 
-    /// Closes the spare connections to a database, since its name may come to stand for another.
-    pub fn forget(&self, name: &Name) {
-        drop(self.take_spares(|spare, _| spare == name));
-    }
-
-    /// Forgets the tokens that are no longer used, and gives up the spare connections that are not.
-    pub fn take_unused(&self) -> Vec<Connection> {
-        let is_unused =
-            |caller: &Arc<Caller>| Arc::strong_count(caller) == 1 && caller.spares.lock().is_empty();
-        self.known.lock().callers.retain(|_, (caller, used)| used.elapsed() < KEPT_FOR || !is_unused(caller));
-        self.take_spares(|_, since| since.elapsed() > KEPT_FOR)
-    }
-
-    fn take_spares(&self, is_taken: impl Fn(&Name, Instant) -> bool) -> Vec<Connection> {
-        let mut taken = Vec::new();
-        for (caller, _) in self.known.lock().callers.values() {
-            let mut spares = caller.spares.lock();
-            taken.extend(spares.extract_if(.., |(name, since, _)| is_taken(name, *since)).map(|(.., db)| db));
-        }
-        taken
+    /// Forgets the tokens that are no longer used.
+    pub fn take_unused(&self) -> Vec<Arc<Caller>> {
+        let callers = &mut self.known.lock().callers;
+        let unused = callers
+            .extract_if(|_, (caller, used)| used.elapsed() > KEPT_FOR && Arc::strong_count(caller) == 1);
+        unused.map(|(_, (caller, _))| caller).collect()
     }
 }
 
@@ -139,7 +123,7 @@ fn check_expiry(grant: &Grant) -> Result<(), Failure> {
 }
 
 impl Caller {
-    /// The cluster has the last word. This holds a caller to its token in front of one that asks for none.
+    /// The cluster has the last word. This spares it the requests that it would refuse.
     pub fn may(&self, access: Access, name: &Name) -> Result<(), Failure> {
         match &self.grant {
             Some((grant, _)) if grant.access < access || !grant.databases.covers(name.as_str()) => {
@@ -149,18 +133,12 @@ impl Caller {
         }
     }
 
-    pub fn take_spare(&self, name: &Name) -> Option<Connection> {
-        let mut spares = self.spares.lock();
-        let place = spares.iter().rposition(|(spare, ..)| spare == name)?;
-        Some(spares.remove(place).2)
-    }
-
-    /// Keeps a connection to the present for the token's next stream, if it is as new. Spares leave memory to those in use.
-    pub fn keep_spare(&self, name: &Name, connection: Connection) {
-        let Some(connection) = connection.renewed() else { return };
-        let mut spares = self.spares.lock();
-        spares.push((name.clone(), Instant::now(), connection));
-        let oldest = (spares.len() > MOST_SPARES || !self.account.is_half_free()).then(|| spares.remove(0));
-        drop((spares, oldest));
+    /// The extension finds this same client by the token in a URI. An empty one keeps it from using the environment's.
+    pub fn client(&self) -> Result<&Client, Failure> {
+        if let Some(client) = self.client.get() {
+            return Ok(client);
+        }
+        let client = Client::shared(Settings { token: Some(self.token.clone()), ..Settings::from_env()? })?;
+        Ok(self.client.get_or_init(|| client))
     }
 }

@@ -1,11 +1,10 @@
 //! One SQLite connection, which runs a caller's statements and says truly what came of each.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use pagefold_callbacks::sql::{is_any, tokens};
 use pagefold_sqlite::pagefold_take_commits;
 use rusqlite::fallible_iterator::FallibleIterator;
 use rusqlite::{Error, OpenFlags, Statement, ffi};
@@ -15,10 +14,12 @@ use serde_json::json;
 use crate::alarm::{Alarm, Alarms};
 use crate::answer::{Room, Rows, json};
 use crate::confinement;
-use crate::counters::{self, Counters, Counts};
+use crate::counters::{Counters, Counts};
 use crate::failure::{Failure, Kind};
 use crate::memory::{self, Account, Charging};
+use crate::pragmas::Pragmas;
 use crate::request::Arguments;
+use crate::verb::{Verb, begins_with};
 
 const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
 const CACHED_STATEMENTS: usize = 64;
@@ -26,8 +27,8 @@ const CACHED_STATEMENTS: usize = 64;
 const LONG_TEXT: usize = 4096;
 
 const CHANGES: [&str; 5] = ["insert", "update", "delete", "replace", "with"];
-/// Like those, these leave nothing in a connection but its counters, once their transaction has ended.
-const TRACELESS: [&str; 8] =
+/// Like those, these do nothing as they are prepared. A pragma does.
+const CACHEABLE: [&str; 8] =
     ["select", "values", "begin", "commit", "end", "rollback", "savepoint", "release"];
 
 pub struct Connection {
@@ -38,27 +39,25 @@ pub struct Connection {
     counters: Counters,
     /// Whether the authorizer has refused anything in this statement.
     has_refused: Arc<AtomicBool>,
-    /// Whether it may differ from a new one.
-    has_traces: bool,
+    /// Whether its caller has begun a transaction, and has not ended it.
+    is_in_transaction: Cell<bool>,
+    /// What has made SQLite leave that transaction. It is repeated until the caller ends that too.
+    standing_failure: RefCell<Option<Failure>>,
     /// How many transactions it has saved, or may have.
     commits: Cell<u64>,
 }
 
 /// A moment between transactions, to which one that has lost can go back.
-#[derive(Clone, Copy)]
 pub struct Mark {
     counts: Counts,
     commits: u64,
+    pragmas: Option<Pragmas>,
 }
 
 /// While this lives the connection has a request's time, and its tenant's memory.
 pub struct Working {
     alarm: Arc<Alarm>,
     _charging: Charging,
-}
-
-pub fn begins_with(sql: &str, words: &[&str]) -> bool {
-    tokens(sql.as_bytes()).next().is_some_and(|word| is_any(word, words))
 }
 
 impl Connection {
@@ -90,7 +89,8 @@ impl Connection {
             alarm,
             counters,
             has_refused,
-            has_traces: false,
+            is_in_transaction: false.into(),
+            standing_failure: None.into(),
             commits: 0.into(),
         })
     }
@@ -104,26 +104,8 @@ impl Connection {
         Working { alarm: self.alarm.clone(), _charging: self.account.charging() }
     }
 
-    pub fn is_autocommit(&self) -> bool {
-        self.db().is_autocommit()
-    }
-
-    /// The connection, if SQL could not tell it from a new one.
-    pub fn renewed(self) -> Option<Self> {
-        let _charging = self.account.charging();
-        // The extension keeps the reason for a lone write that it has run again.
-        let has_reason = || self.may_have_saved() && !self.ask("pagefold_error").is_empty();
-        if self.has_traces || self.alarm.is_starving() || !self.is_autocommit() || has_reason() {
-            return None;
-        }
-        self.commits.set(0);
-        self.counters.set(self.db(), Counts::default());
-        counters::has_read(self.db(), true);
-        Some(self)
-    }
-
-    pub fn may_have_saved(&self) -> bool {
-        self.commits.get() > 0
+    pub fn is_in_transaction(&self) -> bool {
+        self.is_in_transaction.get()
     }
 
     /// Whether it has saved anything since this was last called, or may have.
@@ -133,23 +115,60 @@ impl Connection {
         commits > 0
     }
 
-    pub fn mark(&self) -> Mark {
-        Mark { counts: self.counters.get(self.db()), commits: self.commits.get() }
+    /// `None` if there would be no way back.
+    pub fn mark(&self, may_set_pragmas: bool) -> Option<Mark> {
+        let pragmas = may_set_pragmas.then(|| Pragmas::of(self.db())).transpose().ok()?;
+        Some(Mark { counts: self.counters.get(self.db()), commits: self.commits.get(), pragmas })
     }
 
     /// After a busy error. Whether other writers were its cause, and nothing has been saved since the mark.
-    pub fn has_lost_since(&self, mark: Mark) -> bool {
+    pub fn has_lost_since(&self, mark: &Mark) -> bool {
         self.commits.get() == mark.commits && self.ask("pagefold_hindrance").is_empty()
     }
 
     /// Rolls back, and says whether that has worked.
-    pub fn go_back_to(&self, mark: Mark) -> bool {
-        let has_ended =
-            self.is_autocommit() || self.db().execute_batch("ROLLBACK").is_ok() && self.is_autocommit();
-        if has_ended {
-            self.counters.set(self.db(), mark.counts);
+    pub fn go_back_to(&mut self, mark: &Mark) -> bool {
+        let db = self.db();
+        let has_ended = db.is_autocommit() || db.execute_batch("ROLLBACK").is_ok() && db.is_autocommit();
+        let is_back = has_ended && mark.pragmas.as_ref().is_none_or(|it| it.put_back(db).is_ok());
+        if is_back {
+            self.counters.set(db, mark.counts);
+            self.end_failure();
+        } else if has_ended {
+            self.let_stand(&Kind::Busy.because("the transaction has lost a conflict"));
         }
-        has_ended
+        is_back
+    }
+
+    /// Remembers a failure, if it has taken SQLite out of the caller's transaction. Later statements would be saved alone.
+    fn let_stand(&mut self, failure: &Failure) {
+        if self.standing_failure.get_mut().is_some() {
+            // This ends what was begun for a `ROLLBACK` that has not run.
+            _ = self.db().execute_batch("ROLLBACK");
+        } else if self.is_in_transaction() && self.db().is_autocommit() {
+            let words =
+                format!("this was not run, since its transaction has failed; roll back: {}", failure.message);
+            self.standing_failure.replace(Some(failure.kind.because(words)));
+        }
+    }
+
+    fn end_failure(&mut self) {
+        (self.standing_failure, self.is_in_transaction) = (None.into(), false.into());
+    }
+
+    /// Fails if a failure stands. It ends where the caller ends that transaction, or begins another.
+    fn pass_failure(&mut self, sql: &str) -> Result<(), Failure> {
+        let Some(failure) = self.standing_failure.get_mut().clone() else { return Ok(()) };
+        match Verb::of(sql) {
+            Verb::Other => Err(failure),
+            Verb::Commit => {
+                self.end_failure();
+                Err(failure)
+            }
+            Verb::Begin => Ok(()),
+            // SQLite would complain of having nothing to roll back.
+            Verb::Rollback => self.db().execute_batch("BEGIN").map_err(|error| self.explain(&error)),
+        }
     }
 
     /// `room` is for the answer.
@@ -160,15 +179,14 @@ impl Connection {
         wants_rows: bool,
         room: &mut Room,
     ) -> Result<Rows, Failure> {
-        let is_traceless = begins_with(sql, &TRACELESS) || begins_with(sql, &CHANGES);
-        self.has_traces |= !is_traceless;
+        let is_cacheable = begins_with(sql, &CACHEABLE) || begins_with(sql, &CHANGES);
+        self.pass_failure(sql)?;
         self.attempt(sql, |this| {
             let mut run = |statement: &mut Statement<'_>| {
                 bind(statement, arguments)?;
                 this.run(statement, begins_with(sql, &CHANGES), wants_rows, room)
             };
-            // A pragma acts as it is prepared.
-            match is_traceless && sql.len() < LONG_TEXT {
+            match is_cacheable && sql.len() < LONG_TEXT {
                 true => run(&mut *this.db().prepare_cached(sql)?),
                 false => run(&mut this.db().prepare(sql)?),
             }
@@ -177,9 +195,11 @@ impl Connection {
 
     /// Runs the statements of a script up to the first that fails.
     pub fn execute_all(&mut self, script: &str, room: &mut Room) -> Result<(), Failure> {
-        self.has_traces = true;
+        self.pass_failure(script)?;
         self.attempt(script, |this| {
-            let mut statements = rusqlite::Batch::new(this.db(), script);
+            // SQLite would copy the rest of a text that has no NUL, for each statement.
+            let script = format!("{script}\0");
+            let mut statements = rusqlite::Batch::new(this.db(), &script);
             while let Some(mut statement) = statements.next()? {
                 this.check_time()?;
                 let used = room.used();
@@ -194,9 +214,8 @@ impl Connection {
 
     /// Hrana's `DescribeResult`.
     pub fn describe(&mut self, sql: &str, room: &mut Room) -> Result<String, Failure> {
-        self.has_traces = true;
         self.attempt(sql, |this| {
-            // Preparing alone would go by the schema that an earlier stream has read.
+            // Preparing alone would go by the schema that an earlier request has read.
             this.db().execute_batch("SELECT 1 FROM sqlite_schema LIMIT 0")?;
             let statement = this.db().prepare(sql)?;
             let parameters =
@@ -229,7 +248,7 @@ impl Connection {
         pagefold_take_commits();
         self.has_refused.store(false, Relaxed);
         let heeding = memory::heed(&self.alarm);
-        let result = self.forget_earlier_version(sql).and_then(|()| work(self));
+        let result = work(self);
         drop(heeding);
         let has_saved = self.count_commits();
         result.map_err(|fault| {
@@ -238,7 +257,7 @@ impl Connection {
                 Fault::Sqlite(error) => self.explain(&error),
             };
             let is_constraint = failure.kind == Kind::Sqlite(ffi::SQLITE_CONSTRAINT as u8);
-            self.has_traces |= !is_constraint;
+            self.let_stand(&failure);
             // `OR FAIL` saves the rows before the one that breaks a constraint.
             match has_saved && !is_constraint && failure.kind != Kind::Unknown {
                 true => Failure::unknown(failure.message),
@@ -247,16 +266,23 @@ impl Connection {
         })
     }
 
-    /// `PRAGMA pagefold_version` would give what an earlier stream has read, until this one has read something.
-    fn forget_earlier_version(&self, sql: &str) -> Result<(), Fault> {
-        let asks = || tokens(sql.as_bytes()).any(|word| is_any(word, &["pagefold_version", "pagefold_time"]));
-        if begins_with(sql, &["pragma"]) && asks() && !counters::has_read(self.db(), false) {
-            self.db().execute_batch("PRAGMA schema_version")?;
+    fn run(
+        &self,
+        statement: &mut Statement<'_>,
+        may_change: bool,
+        wants_rows: bool,
+        room: &mut Room,
+    ) -> Result<Rows, Fault> {
+        let result = self.step_through(statement, may_change, wants_rows, room);
+        let is_commit = || statement.expanded_sql().is_some_and(|sql| Verb::of(&sql) == Verb::Commit);
+        // A caller ends its transaction by a `COMMIT` that fails, too.
+        if result.is_ok() || !self.db().is_autocommit() || self.is_in_transaction() && is_commit() {
+            self.is_in_transaction.set(!self.db().is_autocommit());
         }
-        Ok(())
+        result.inspect(|_| _ = self.standing_failure.take())
     }
 
-    fn run(
+    fn step_through(
         &self,
         statement: &mut Statement<'_>,
         may_change: bool,

@@ -1,6 +1,6 @@
 //! What SQL can read of a connection's earlier statements: `changes()`, `total_changes()` and `last_insert_rowid()`.
 //!
-//! They must show nothing of an earlier stream, or of an attempt that has lost. SQLite can set only the last of them, so
+//! They must show nothing of an attempt that has lost. SQLite can set only the last of them, so
 //! the other two functions are replaced.
 
 use std::sync::Arc;
@@ -62,15 +62,4 @@ impl Counters {
     pub fn note_change(&self) {
         self.0.lock().counts.changes = 0;
     }
-}
-
-/// Whether the connection has used a page since this was last asked with `forget`.
-pub fn has_read(db: &Connection, forget: bool) -> bool {
-    let count = |which| {
-        let (mut now, mut highest) = (0, 0);
-        // SAFETY: the connection is open.
-        unsafe { ffi::sqlite3_db_status(db.handle(), which, &mut now, &mut highest, forget.into()) };
-        now
-    };
-    [ffi::SQLITE_DBSTATUS_CACHE_HIT, ffi::SQLITE_DBSTATUS_CACHE_MISS].map(count) != [0, 0]
 }

@@ -5,10 +5,11 @@
 //! | part | its one job |
 //! | --- | --- |
 //! | `web`, `address`, `request` | Read it. |
-//! | `callers` | Knows its token. Each token has its own client, so its own links and page cache, and its own spare connections. |
-//! | `service` | Gives it a thread and its time. `opening` gives it a connection, if there is no spare one. |
-//! | `streams` | Finds its stream by the baton, or lets a new one in, and ends those that are abandoned. |
+//! | `callers` | Knows its token. Each token has its own client, so its own links and page cache. |
+//! | `service` | Gives it a thread and its time. `opening` gives each stream a new connection, once the cluster is known to be `guarded`. |
+//! | `streams` | Finds its stream by the `baton`, or lets a new one in, and ends those that are abandoned. |
 //! | `stream`, `batch` | Carry out its parts, and repeat a whole transaction that has lost. |
+//! | `session` | Keeps a transaction failed once its connection is gone, until a `verb` ends it. |
 //! | `connection` | Runs a statement, within `confinement`, `searches`, `memory` and `alarm`. |
 //! | `answer`, `value`, `failure` | Write what came of it. |
 //!
@@ -19,29 +20,34 @@ mod address;
 mod alarm;
 mod answer;
 mod batch;
+mod baton;
 mod callers;
 mod confinement;
 mod connection;
 #[allow(unsafe_code)]
 mod counters;
 mod failure;
+mod guarded;
 mod management;
 #[allow(unsafe_code)]
 mod memory;
 mod opening;
+mod pragmas;
 mod request;
 mod searches;
 mod service;
+mod session;
 mod stream;
 mod streams;
 mod value;
+mod verb;
 mod web;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::FutureExt;
 use pagefold_access::Keyring;
 use pagefold_access::tls::Identity;
@@ -51,13 +57,19 @@ use rustix::net::sockopt::{set_tcp_nodelay, set_tcp_user_timeout};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::callers::Callers;
+use crate::failure::Kind;
+use crate::guarded::Guarded;
 pub use crate::management::report;
 use crate::service::Service;
 use crate::streams::Streams;
 
 const MOST_SOCKETS: usize = 8192;
+/// How long the start waits to hear whether the cluster asks for tokens. Each new stream waits for that in any case.
+const WAIT_FOR_CLUSTER: Duration = Duration::from_secs(2);
 /// SQLite recurses over what a caller has nested.
 const STACK_BYTES: usize = 64 << 20;
 
@@ -100,8 +112,15 @@ pub async fn run(
     // A mistake in the environment shows now, and not at each request.
     Client::new(Settings { token_file: None, ..Settings::from_env()? })?;
     let Config { listen, identity, keyring, request_time, idle_transaction, memory } = config;
-    let service =
-        Arc::new(Service::new(Callers::new(keyring, memory), Streams::new(idle_transaction), request_time));
+    let guarded = keyring.is_some().then(Guarded::default);
+    let (callers, streams) = (Callers::new(keyring, memory), Streams::new(idle_transaction));
+    let service = Arc::new(Service::new(callers, streams, request_time, guarded));
+    let checking = service.clone();
+    if let Ok(Ok(Err(failure))) =
+        timeout(WAIT_FOR_CLUSTER, spawn_blocking(move || checking.check_cluster())).await
+    {
+        ensure!(failure.kind != Kind::Unsupported, failure.message);
+    }
     let routes = web::router(service.clone(), identity.is_none() && listen.ip().is_loopback());
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     // Each accepted socket inherits these. The second frees an answer that its caller does not read.

@@ -1,9 +1,9 @@
 //! From an address and a token to an open connection.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use pagefold_access::Access;
-use pagefold_client::{Admin, At, Client, Error, Settings, Target};
+use pagefold_client::{Admin, At, Error, Target};
 use pagefold_format::words;
 
 use crate::address::{Address, Past};
@@ -12,6 +12,9 @@ use crate::callers::Caller;
 use crate::connection::Connection;
 use crate::failure::{Failure, Kind};
 
+/// An open that has failed this soon has not waited for the cluster.
+const AT_ONCE: Duration = Duration::from_secs(1);
+
 /// A missing database is made only if `creates`.
 pub fn open(
     caller: &Caller,
@@ -19,10 +22,20 @@ pub fn open(
     creates: bool,
     alarms: &Alarms,
 ) -> Result<Connection, Failure> {
-    // The extension finds this same client by the URI's token. An empty one keeps it from using the environment's.
-    let client = Client::shared(Settings { token: Some(caller.token.clone()), ..Settings::from_env()? })?;
+    let client = caller.client()?;
     let (name, admin) = (&address.name, Admin::new(client.clone()));
     let may_write = address.past.is_none() && caller.may(Access::Write, name).is_ok();
+    let connect = |version: &str| {
+        let uri = format!("file:{name}?vfs=pagefold&token={}{version}", caller.token);
+        Connection::open(&uri, may_write, &caller.account, alarms)
+    };
+    if address.past.is_none() {
+        let began = Instant::now();
+        match connect("") {
+            Err(failure) if failure.kind == Kind::Unavailable && began.elapsed() < AT_ONCE => {}
+            opened => return opened,
+        }
+    }
     let at = moment(address, &admin)?;
     // SQLite could not say why it can't be opened.
     let find = |create| {
@@ -43,9 +56,7 @@ pub fn open(
         }
         found => found?,
     };
-    let version = if at == At::Latest { String::new() } else { format!("&version={}", found.version()) };
-    let uri = format!("file:{name}?vfs=pagefold&token={}{version}", caller.token);
-    Connection::open(&uri, may_write, &caller.account, alarms)
+    connect(&if at == At::Latest { String::new() } else { format!("&version={}", found.version()) })
 }
 
 /// A time such as `-5m` is counted from the cluster's date.

@@ -29,11 +29,23 @@ const SEARCHES: [(&str, u8); 8] = [
     ("instr", 2), ("json_patch", 2), ("jsonb_patch", 2), ("ltrim", 2), ("replace", 3), ("rtrim", 2), ("trim", 2), ("unhex", 2),
 ];
 
+/// SQLite reads a blob as text in the database's encoding, and calls the function that was made for that.
+const ENCODINGS: [(&str, FunctionFlags); 3] = [
+    ("UTF-8", FunctionFlags::SQLITE_UTF8),
+    ("UTF-16le", FunctionFlags::SQLITE_UTF16LE),
+    ("UTF-16be", FunctionFlags::SQLITE_UTF16BE),
+];
+
 pub fn bound(db: &Connection) -> Result<()> {
     db.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, LONGEST_PATTERN)?;
-    let originals = Arc::new(Originals { db: None.into(), longest: db.limit(Limit::SQLITE_LIMIT_LENGTH)? });
-    let flags =
-        FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
+    let longest = db.limit(Limit::SQLITE_LIMIT_LENGTH)?;
+    ENCODINGS.into_iter().try_for_each(|(encoding, flag)| {
+        replace_all(db, Arc::new(Originals { db: None.into(), encoding, longest }), flag)
+    })
+}
+
+fn replace_all(db: &Connection, originals: Arc<Originals>, encoding: FunctionFlags) -> Result<()> {
+    let flags = encoding | FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
     for (name, count) in SEARCHES {
         let originals = originals.clone();
         let sql = format!("SELECT {name}({})", vec!["?"; count.into()].join(","));
@@ -75,6 +87,7 @@ fn length(value: ValueRef<'_>) -> u64 {
 struct Originals {
     /// Opened at the first call.
     db: Mutex<Option<Connection>>,
+    encoding: &'static str,
     longest: i32,
 }
 
@@ -85,6 +98,7 @@ impl Originals {
             Some(db) => db,
             none => {
                 let db = Connection::open_in_memory()?;
+                db.execute_batch(&format!("PRAGMA encoding = '{}'", self.encoding))?;
                 db.set_limit(Limit::SQLITE_LIMIT_LENGTH, self.longest)?;
                 none.insert(db)
             }

@@ -4,23 +4,26 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use pagefold_client::Name;
+use pagefold_callbacks::sql::{is_any, tokens};
 use pagefold_web::Permit;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::address::Address;
 use crate::alarm::Alarms;
-use crate::answer::{Form, Reply, Room};
+use crate::answer::{Form, Room};
+use crate::baton::Standing;
 use crate::callers::{Caller, Callers};
-use crate::connection::begins_with;
 use crate::failure::Failure;
+use crate::guarded::Guarded;
 use crate::management::{Job, Management};
 use crate::memory::Charge;
 use crate::opening;
 use crate::request::{Pipeline, Request};
+use crate::session::Session;
 use crate::stream::Stream;
 use crate::streams::Streams;
+use crate::verb::begins_with;
 
 /// How often statements and streams are held against their limits on time.
 const TICK: Duration = Duration::from_millis(100);
@@ -32,6 +35,8 @@ pub struct Service {
     streams: Streams,
     alarms: Alarms,
     management: Management,
+    /// `None` if the gateway asks for no tokens.
+    guarded: Option<Guarded>,
 }
 
 enum Start {
@@ -39,15 +44,21 @@ enum Start {
     New(Permit),
 }
 
-struct Served {
-    stream: Stream,
-    room: Room,
-    replies: Vec<Result<Reply, Failure>>,
-}
-
 impl Service {
-    pub fn new(callers: Callers, streams: Streams, request_time: Duration) -> Self {
-        Self { callers, request_time, streams, alarms: Alarms::default(), management: Management::new() }
+    pub fn new(callers: Callers, streams: Streams, request_time: Duration, guarded: Option<Guarded>) -> Self {
+        Self {
+            callers,
+            request_time,
+            streams,
+            alarms: Alarms::default(),
+            management: Management::new(),
+            guarded,
+        }
+    }
+
+    /// This may wait for the cluster.
+    pub fn check_cluster(&self) -> Result<(), Failure> {
+        self.guarded.as_ref().map_or(Ok(()), Guarded::check)
     }
 
     /// Closing a connection may wait for the cluster, so that is left to other threads.
@@ -58,9 +69,9 @@ impl Service {
             for stream in self.streams.take_abandoned() {
                 spawn_blocking(|| drop(stream));
             }
-            let spares = self.callers.take_unused();
-            if !spares.is_empty() {
-                spawn_blocking(|| drop(spares));
+            let unused = self.callers.take_unused();
+            if !unused.is_empty() {
+                spawn_blocking(|| drop(unused));
             }
         }
     }
@@ -82,54 +93,53 @@ impl Service {
         };
         let deadline = Instant::now() + self.request_time;
         let answer = spawn_blocking(move || {
-            let Served { stream, room, replies } = match start {
-                Start::Old(stream) => self.serve(*stream, &requests, deadline),
-                Start::New(place) => self.serve_new(caller, address, place, &requests, deadline)?,
+            let mut stream = match start {
+                Start::Old(stream) => *stream,
+                Start::New(place) => {
+                    self.check_cluster()?;
+                    let db = opening::open(&caller, &address, creates(&requests), &self.alarms)?;
+                    Stream::new(caller, address, Session::Open(db), Some(place))
+                }
             };
+            let mut room = Room::new(&stream.caller.account);
+            let replies =
+                Vec::from_iter(requests.iter().map(|request| stream.serve(request, &mut room, deadline)));
             drop((requests, charge));
             Ok(room.into_answer(form, self.streams.put(stream).as_deref(), &replies))
         });
         answer.await.map_err(|_| Failure::unknown(PANICKED))?
     }
 
-    fn serve_new(
+    /// Answers a request that could not be read. That ends its stream, whose transaction would otherwise be saved without it.
+    pub async fn refuse(
         &self,
-        caller: Arc<Caller>,
-        address: Address,
-        mut place: Permit,
-        requests: &[Request],
-        deadline: Instant,
-    ) -> Result<Served, Failure> {
-        if address.past.is_none()
-            && let Some(spare) = caller.take_spare(&address.name)
-        {
-            let served =
-                self.serve(Stream::new(caller.clone(), address.clone(), spare, place), requests, deadline);
-            // The spare's database has been dropped, and the name may stand for another by now.
-            if !served.stream.has_lost_database() || served.stream.may_have_saved() {
-                return Ok(served);
+        caller: &Arc<Caller>,
+        address: &Address,
+        baton: Option<String>,
+        form: Form,
+        failure: Failure,
+    ) -> Result<Bytes, Failure> {
+        let Some(stream) = baton.and_then(|baton| self.streams.take(&baton, caller, address).ok()) else {
+            return Err(failure);
+        };
+        let had_transaction = stream.is_in_transaction();
+        _ = spawn_blocking(|| drop(stream)).await;
+        match form {
+            Form::Cursor if had_transaction => {
+                let baton = Standing::FailedTransaction.new_baton();
+                Ok(Room::new(&caller.account).into_answer(form, Some(&baton), &[Err(failure)]))
             }
-            place = served.stream.into_place();
+            // A pipeline's answer would need a result for each of its requests.
+            _ => Err(failure),
         }
-        let db = opening::open(&caller, &address, creates(requests), &self.alarms)?;
-        Ok(self.serve(Stream::new(caller, address, db, place), requests, deadline))
-    }
-
-    fn serve(&self, mut stream: Stream, requests: &[Request], deadline: Instant) -> Served {
-        let mut room = Room::new(&stream.caller.account);
-        let replies = requests.iter().map(|request| stream.serve(request, &mut room, deadline)).collect();
-        if stream.has_lost_database() {
-            self.callers.forget(&stream.address.name);
-        }
-        Served { stream, room, replies }
     }
 
     /// The job goes on if the caller hangs up.
-    pub async fn manage(self: Arc<Self>, caller: Arc<Caller>, name: Name, job: Job) -> Result<(), Failure> {
+    pub async fn manage(self: Arc<Self>, caller: Arc<Caller>, job: Job) -> Result<(), Failure> {
         let done = tokio::spawn(async move {
-            let done = self.management.run(&caller, job).await;
-            _ = spawn_blocking(move || self.callers.forget(&name)).await;
-            done
+            let service = self.clone();
+            spawn_blocking(move || service.check_cluster()).await.map_err(Failure::unknown)??;
+            self.management.run(&caller, job).await
         });
         done.await.map_err(|_| Failure::unknown(PANICKED))?
     }
@@ -139,8 +149,10 @@ impl Service {
 fn creates(requests: &[Request]) -> bool {
     requests.iter().any(|request| {
         let is_script = matches!(request, Request::Sequence(_));
-        let mut statements =
-            request.texts().into_iter().flat_map(|sql| sql.split(move |it| is_script && it == ';'));
-        statements.any(|sql| begins_with(sql, &["create"]))
+        request.texts().into_iter().any(|sql| match is_script {
+            // The word is reserved, so it only ever starts a statement.
+            true => tokens(sql.as_bytes()).any(|word| is_any(word, &["create"])),
+            false => begins_with(sql, &["create"]),
+        })
     })
 }

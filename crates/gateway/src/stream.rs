@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use pagefold_web::Permit;
-use rusqlite::ffi;
 
 use crate::address::Address;
-use crate::answer::{Outcome, Reply, Room};
+use crate::answer::{Reply, Room};
 use crate::batch;
+use crate::baton::Standing;
 use crate::callers::Caller;
-use crate::connection::Connection;
 use crate::failure::{Failure, Kind};
 use crate::memory::Charge;
 use crate::request::{Batch, Request, Sql};
+use crate::session::Session;
 
 /// About what a stored text takes beside itself.
 const ENTRY_BYTES: usize = 100;
@@ -22,19 +22,11 @@ const ENTRY_BYTES: usize = 100;
 pub struct Stream {
     pub caller: Arc<Caller>,
     pub address: Address,
-    state: State,
+    session: Session,
     stored: Stored,
-    has_lost_database: bool,
-    may_have_saved: bool,
-    place: Permit,
-}
-
-enum State {
-    Open(Connection),
-    /// By its caller.
-    Closed,
-    /// By a failure.
-    Ended,
+    is_closed_by_caller: bool,
+    /// One that was never opened here has none.
+    _place: Option<Permit>,
 }
 
 #[derive(Default)]
@@ -53,100 +45,65 @@ impl Stored {
 }
 
 impl Stream {
-    pub fn new(caller: Arc<Caller>, address: Address, connection: Connection, place: Permit) -> Self {
-        let (state, stored) = (State::Open(connection), Stored::default());
-        Self { caller, address, state, stored, has_lost_database: false, may_have_saved: false, place }
+    pub fn new(caller: Arc<Caller>, address: Address, session: Session, place: Option<Permit>) -> Self {
+        let stored = Stored::default();
+        Self { caller, address, session, stored, is_closed_by_caller: false, _place: place }
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.state, State::Open(_))
+        matches!(self.session, Session::Open(_))
     }
 
-    pub fn is_closed_by_caller(&self) -> bool {
-        matches!(self.state, State::Closed)
+    /// `None` once its caller has closed it.
+    pub fn standing(&self) -> Option<Standing> {
+        (!self.is_closed_by_caller).then(|| self.session.standing())
     }
 
     pub fn is_in_transaction(&self) -> bool {
-        matches!(&self.state, State::Open(db) if !db.is_autocommit())
-    }
-
-    /// Whether a statement has found that the database was dropped.
-    pub fn has_lost_database(&self) -> bool {
-        self.has_lost_database
-    }
-
-    pub fn may_have_saved(&self) -> bool {
-        self.may_have_saved
-    }
-
-    pub fn into_place(self) -> Permit {
-        self.place
+        !self.session.is_autocommit()
     }
 
     pub fn serve(&mut self, request: &Request, room: &mut Room, deadline: Instant) -> Result<Reply, Failure> {
-        if matches!(request, Request::Close) {
-            if let State::Open(db) = std::mem::replace(&mut self.state, State::Closed)
-                // One to the past would answer without asking the cluster whether the token and the version are still good.
-                && self.address.past.is_none()
-            {
-                self.caller.keep_spare(&self.address.name, db);
-            }
-            return Ok(Reply::Done("close"));
-        }
-        let reply = self.carry_out(request, room, deadline).map_err(|failure| room.charged(failure));
-        self.may_have_saved |= matches!(&self.state, State::Open(db) if db.may_have_saved());
-        match &reply {
-            Ok(Reply::Batch(outcomes)) => {
-                outcomes.iter().flatten().for_each(|it| self.note(it.as_ref().err()))
-            }
-            reply => self.note(reply.as_ref().err()),
-        }
-        reply
-    }
-
-    fn note(&mut self, failure: Option<&Failure>) {
-        let Some(Failure { kind, .. }) = failure else { return };
-        self.has_lost_database |= *kind == Kind::Sqlite(ffi::SQLITE_CANTOPEN as u8);
-        if kind.ends_stream() && self.is_open() {
-            self.state = State::Ended;
-        }
+        self.carry_out(request, room, deadline).map_err(|failure| self.session.note(failure, room))
     }
 
     fn carry_out(&mut self, request: &Request, room: &mut Room, deadline: Instant) -> Result<Reply, Failure> {
-        let State::Open(db) = &mut self.state else {
-            return Err(Kind::StreamEnded.because("this was not run, since the stream has ended"));
-        };
-        let _working = db.work_until(deadline);
+        let Self { session, stored, .. } = self;
+        let working = session.connection().map(|db| db.work_until(deadline));
+        // What a stream that has ended had stored may be gone.
+        let text =
+            |sql| stored.text(sql).map_err(|unknown| working.as_ref().err().cloned().unwrap_or(unknown));
         Ok(match request {
             Request::Execute(it) => {
-                Reply::Execute(db.execute(self.stored.text(&it.sql)?, &it.arguments, it.wants_rows, room)?)
+                Reply::Execute(session.execute(text(&it.sql)?, &it.arguments, it.wants_rows, room)?)
             }
             Request::Batch(Batch { steps }) => {
                 batch::check(steps)?;
-                let texts: Result<Vec<_>, _> =
-                    steps.iter().map(|step| self.stored.text(&step.stmt.sql)).collect();
-                let mut outcomes: Vec<Outcome> = batch::run(db, steps, &texts?, room, deadline);
-                outcomes.resize_with(steps.len(), || None);
-                Reply::Batch(outcomes)
+                let texts: Result<Vec<_>, _> = steps.iter().map(|step| text(&step.stmt.sql)).collect();
+                Reply::Batch(batch::run(session, steps, &texts?, room, deadline))
             }
             Request::Sequence(sql) => {
-                db.execute_all(self.stored.text(sql)?, room).map(|()| Reply::Done("sequence"))?
+                session.execute_all(text(sql)?, room).map(|()| Reply::Done("sequence"))?
             }
-            Request::Describe(sql) => Reply::Describe(db.describe(self.stored.text(sql)?, room)?),
+            Request::Describe(sql) => Reply::Describe(session.connection()?.describe(text(sql)?, room)?),
             Request::StoreSql(id, text) => {
+                session.connection()?;
                 let mut charge = self.caller.account.charge();
                 charge.add(ENTRY_BYTES + text.len())?;
-                if self.stored.0.insert(*id, (text.clone(), charge)).is_some() {
+                if stored.0.insert(*id, (text.clone(), charge)).is_some() {
                     return Err(Kind::StreamEnded.because(format!("SQL is stored with the id {id} already")));
                 }
                 Reply::Done("store_sql")
             }
             Request::CloseSql(id) => {
-                self.stored.0.remove(id);
+                stored.0.remove(id);
                 Reply::Done("close_sql")
             }
-            Request::GetAutocommit => Reply::Autocommit(db.is_autocommit()),
-            Request::Close => unreachable!("it has been served"),
+            Request::GetAutocommit => Reply::Autocommit(session.is_autocommit()),
+            Request::Close => {
+                (*session, self.is_closed_by_caller) = (Session::ended(Standing::NoTransaction), true);
+                Reply::Done("close")
+            }
         })
     }
 }

@@ -12,8 +12,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::address::Address;
+use crate::baton::Standing;
 use crate::callers::Caller;
 use crate::failure::{Failure, Kind};
+use crate::session::Session;
 use crate::stream::Stream;
 
 /// A tenant may have a quarter of them.
@@ -67,26 +69,26 @@ impl Streams {
         let mut waiting = self.waiting.lock();
         let is_own = |it: &Waiting| Arc::ptr_eq(&it.stream.caller, caller) && it.stream.address == *address;
         let found = waiting.get(baton).is_some_and(is_own).then(|| waiting.remove(baton)).flatten();
-        found.map(|it| it.stream).ok_or_else(|| {
-            Kind::StreamEnded.because(format!(
-                "this gateway has no such stream for this token, so nothing of this request was run. A transaction is rolled \
-                 back once it has been idle for {:?}",
-                self.idle_transaction
-            ))
-        })
+        if let Some(found) = found {
+            return Ok(found.stream);
+        }
+        let failure = Kind::StreamEnded.because(format!(
+            "this gateway has no such stream for this token, so nothing of this request was run. A transaction is rolled \
+             back once it has been idle for {:?}",
+            self.idle_transaction
+        ));
+        match Standing::of(baton) {
+            // At an HTTP error a client drops its baton, and its next statement opens another stream.
+            Standing::NoTransaction => Err(failure),
+            standing => {
+                Ok(Stream::new(caller.clone(), address.clone(), Session::Ended(standing, failure), None))
+            }
+        }
     }
 
-    /// Returns the baton for the stream's next request.
-    ///
-    /// One that a failure has ended gets a baton too, which leads nowhere. Given none, a client would open a new stream, and
-    /// the rest of its transaction would be saved statement by statement.
+    /// Returns the baton for the stream's next request. One that a failure has ended is not kept, and gets a baton all the same.
     pub fn put(&self, stream: Stream) -> Option<String> {
-        if stream.is_closed_by_caller() {
-            return None;
-        }
-        let mut random = [0; 24];
-        getrandom::fill(&mut random).expect("the system has random numbers");
-        let baton = hex::encode(random);
+        let baton = stream.standing()?.new_baton();
         if stream.is_open() {
             let until = Instant::now()
                 + if stream.is_in_transaction() { self.idle_transaction } else { LONGEST_IDLE };

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use crate::address::Address;
 use crate::answer::Form;
+use crate::baton;
 use crate::callers::Caller;
 use crate::failure::{Failure, Kind};
 use crate::management::Job;
@@ -30,6 +31,10 @@ use crate::service::Service;
 const MOST_REQUEST_BYTES: usize = 8 << 20;
 /// Once it has been parsed, a request may take so many times its length.
 const GROWTH: usize = 16;
+/// The start of a request is always read, since it has the baton. A request that only ends a stream is no longer.
+const FREE_BYTES: usize = 256;
+/// How long a request that is refused for its length may take to show its start.
+const WAIT_FOR_START: Duration = Duration::from_secs(1);
 /// For so long the rest of a refused request is read. A caller whose socket is closed as it sends never sees the refusal.
 const DRAIN_FOR: Duration = Duration::from_secs(5);
 
@@ -94,17 +99,17 @@ async fn route(
     let caller = service.callers.admit(bearer_token(&head.headers).unwrap_or_default())?;
     let address = Address::parse(name, query)?;
     caller.may(Access::Read, &address.name)?;
-    let too_slow = |_| Kind::TooSlow.because("the request came too slowly");
-    let (body, charge) = timeout(service.request_time, read(&caller, body)).await.map_err(too_slow)??;
-    let Some(form) = form else { return manage(service, caller, address, &head.method, &body).await };
-    let pipeline = match form {
-        Form::Pipeline => parse(&body)?,
-        Form::Cursor => {
-            let Cursor { baton, batch } = parse(&body)?;
-            Pipeline { baton, requests: vec![Request::Batch(batch)] }
-        }
+    let (mut bytes, too_slow) = (Vec::new(), |_| Err(Kind::TooSlow.because("the request came too slowly")));
+    let charge =
+        timeout(service.request_time, read(&caller, body, &mut bytes)).await.unwrap_or_else(too_slow);
+    let Some(form) = form else {
+        let _charge = charge?;
+        return manage(service, caller, address, &head.method, &bytes).await;
     };
-    let answer = service.run_sql(caller, address, (pipeline, charge), form).await?;
+    let answer = match charge.and_then(|charge| Ok((parse_sql(&bytes, form)?, charge))) {
+        Ok(request) => service.run_sql(caller, address, request, form).await?,
+        Err(failure) => service.refuse(&caller, &address, baton::find(&bytes), form, failure).await?,
+    };
     Ok(([(header::CONTENT_TYPE, "application/json")], answer).into_response())
 }
 
@@ -120,24 +125,42 @@ async fn manage(
         None if method == Method::DELETE => Job::drop(&caller, &name)?,
         None => Job::create(&caller, &name, parse(if body.is_empty() { b"{}" } else { body })?)?,
     };
-    service.manage(caller, name.clone(), job).await?;
+    service.manage(caller, job).await?;
     Ok(Json(json!({"name": name})).into_response())
 }
 
-async fn read(caller: &Caller, body: &mut BodyDataStream) -> Result<(Vec<u8>, Charge), Failure> {
-    let check = |length| match length > MOST_REQUEST_BYTES {
-        true => Err(Kind::TooLarge.because(format!("a request may have {} MiB", MOST_REQUEST_BYTES >> 20))),
-        false => Ok(()),
-    };
-    check(HttpBody::size_hint(body).lower().try_into().unwrap_or(usize::MAX))?;
-    let (mut bytes, mut charge) = (Vec::new(), caller.account.charge());
-    while let Some(chunk) = body.next().await {
+/// If this fails, `bytes` still has the request's start.
+async fn read(caller: &Caller, body: &mut BodyDataStream, bytes: &mut Vec<u8>) -> Result<Charge, Failure> {
+    let too_large = || Kind::TooLarge.because(format!("a request may have {} MiB", MOST_REQUEST_BYTES >> 20));
+    let is_too_large = HttpBody::size_hint(body).lower() > MOST_REQUEST_BYTES as u64;
+    let mut charge = caller.account.charge();
+    loop {
+        let chunk = match is_too_large {
+            true => timeout(WAIT_FOR_START, body.next()).await.map_err(|_| too_large())?,
+            false => body.next().await,
+        };
+        let Some(chunk) = chunk else { return Ok(charge) };
         let chunk = chunk.map_err(|why| Kind::Invalid.because(why))?;
-        check(bytes.len() + chunk.len())?;
-        charge.add(chunk.len() * GROWTH)?;
-        bytes.extend_from_slice(&chunk);
+        let (start, rest) = chunk.split_at(chunk.len().min(FREE_BYTES.saturating_sub(bytes.len())));
+        bytes.extend_from_slice(start);
+        if !rest.is_empty() {
+            if is_too_large || bytes.len() + rest.len() > MOST_REQUEST_BYTES {
+                return Err(too_large());
+            }
+            charge.add(rest.len() * GROWTH)?;
+            bytes.extend_from_slice(rest);
+        }
     }
-    Ok((bytes, charge))
+}
+
+fn parse_sql(body: &[u8], form: Form) -> Result<Pipeline, Failure> {
+    match form {
+        Form::Pipeline => parse(body),
+        Form::Cursor => {
+            let Cursor { baton, batch } = parse(body)?;
+            Ok(Pipeline { baton, requests: vec![Request::Batch(batch)] })
+        }
+    }
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {

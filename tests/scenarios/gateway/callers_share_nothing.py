@@ -1,11 +1,12 @@
 """Two tenants use one gateway, whose own environment has an operator's token. Neither reaches the other's database, stream or
-connection, nor a file or a setting of the process. That holds whether the gateway, the server or both check the tokens.
+connection, nor a file or a setting of the process. That holds whether the server or both check the tokens. A gateway
+refuses to be the only one.
 """
 
 import os
 
 from rig.gateway import CLOSE, Stream, execute, gateway, make_keys, refusal, token
-from rig.programs import pf, serve
+from rig.programs import free_port, pf, serve
 from rig.script import TMP, succeeded, verdict, wait_for
 
 keys = make_keys()
@@ -25,7 +26,7 @@ OUTSIDE = [
     "SELECT * FROM pragma_database_list",
 ]
 
-for case, (at_server, at_gateway) in enumerate([(keys, keys), (keys, ()), ((), keys)]):
+for case, (at_server, at_gateway) in enumerate([(keys, keys), (keys, ())]):
     serve(*at_server, data=f"data{case}")
     port = gateway(*at_gateway, cwd=TMP).port
     ann, bob = (Stream(port, f"{name}%2Fshop", token(f"{name}/*")) for name in ["ann", "bob"])
@@ -79,7 +80,7 @@ for case, (at_server, at_gateway) in enumerate([(keys, keys), (keys, ()), ((), k
     for header, value in [("Origin", "https://example.com"), ("Sec-Fetch-Site", "cross-site"), ("Host", "example.com")]:
         assert refusal(ann.send, execute("DELETE FROM t"), **{header: value}).status == 403
 
-    # A token that is revoked loses its spare connections' rights, and its open transaction.
+    # A token that is revoked loses its rights, and its open transaction.
     bob.run("BEGIN")
     bob.run("DELETE FROM t")
     again = Stream(port, bob.name, bob.token)
@@ -98,4 +99,13 @@ for case, (at_server, at_gateway) in enumerate([(keys, keys), (keys, ()), ((), k
 
 for more in [(), keys]:
     assert "--tls-cert" in pf("gateway", "--listen", "0.0.0.0:0", *more).stderr
+
+# Only a cluster can keep a fork's reader from its parent's past, so a gateway with keys serves none that asks for no tokens.
+late = free_port()
+os.environ["PAGEFOLD_URL"] = f"pagefold://127.0.0.1:{late}"
+ann = Stream(gateway(*keys).port, "ann/shop", token("ann/*"))
+serve(port=late, data="open")
+for refused in [refusal(ann.once, "CREATE TABLE t(a)"), refusal(ann.http, "PUT")]:
+    assert "give the servers the same --token-keys" in refused.message, refused
+assert "ann" not in succeeded(pf("list"))
 verdict(False, "callers share nothing")

@@ -58,6 +58,17 @@ link.request("POST", "/db/shop/v2/pipeline", headers={"Content-Length": str(9 <<
 assert link.getresponse().status == 413
 assert refusal(db.once, "SELECT ?", "x" * (20 << 20)).status == 413
 
+# A script of almost the greatest length ends in its time. At a cost that grows with its square it would take minutes.
+dump = "BEGIN; CREATE TABLE dump(a);" + "INSERT INTO dump VALUES (1);" * 250_000 + "COMMIT"
+Stream(gateway("--request-time=2m").port, "shop").result({"type": "sequence", "sql": dump}, CLOSE)
+assert db.once("SELECT count(*) FROM dump") == [(250_000,)]
+
+# A request that is refused unread ends its stream too.
+refused = Stream(small, "shop")
+refused.send(execute("BEGIN"), execute("INSERT INTO t VALUES ('half')"))
+assert refusal(refused.run, "SELECT ?", "x" * (3 << 20)).code == "MEMORY_LIMIT"
+assert refusal(refused.run, "COMMIT").code == "STREAM_EXPIRED"
+
 # An abandoned transaction gives up the lock.
 idle = Stream(quick, "shop")
 idle.send(execute("BEGIN EXCLUSIVE"), execute("INSERT INTO t VALUES ('abandoned')"))

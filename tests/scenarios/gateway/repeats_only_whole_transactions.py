@@ -8,7 +8,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 from rig.by_url import elsewhere, write
-from rig.gateway import CLOSE, Stream, execute, gateway, refusal, rows, statement, transaction
+from rig.gateway import CLOSE, Refused, Stream, execute, gateway, refusal, rows, statement, transaction
 from rig.programs import free_address, free_port, port_of, serve
 from rig.script import in_thread, verdict, wait_for
 
@@ -21,7 +21,8 @@ db.once("CREATE TABLE log(n)")
 
 def count(_):
     results = Stream(port, "shop").batch(
-        statement("SELECT n, changes(), total_changes(), last_insert_rowid() FROM counter"),
+        statement("SELECT n, changes(), total_changes(), last_insert_rowid(), 'a' LIKE 'A' FROM counter"),
+        statement("PRAGMA case_sensitive_like = ON"),
         statement("INSERT INTO log SELECT n FROM counter"),
         statement("UPDATE counter SET n = n + 1"),
         statement("WITH RECURSIVE q(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM q LIMIT 5000) SELECT count(*) FROM q"),
@@ -31,7 +32,7 @@ def count(_):
 
 
 seen, reasons = zip(*ThreadPoolExecutor(8).map(count, range(80)), strict=True)
-assert sorted(seen) == [(n, 0, 0, 0) for n in range(80)], seen
+assert sorted(seen) == [(n, 0, 0, 0, 1) for n in range(80)], seen
 assert db.once("SELECT n FROM log") == [(n,) for n in range(80)]
 assert any(reasons), "no batch has lost"
 
@@ -72,7 +73,17 @@ def deafened(case):
 
 
 INSERT = f"INSERT INTO t VALUES ('{MARK[:7]}' || '{MARK[7:]}')"
+
+
+def as_python_script(db):
+    """That client would raise an error of the last request in place of the script's."""
+    script, last = db.send({"type": "sequence", "sql": INSERT}, {"type": "get_autocommit"})
+    if script["type"] == "error":
+        raise Refused(last.get("error") or script["error"])
+
+
 WAYS = [
+    as_python_script,
     lambda db: db.batch(statement(INSERT)),
     lambda db: db.once(INSERT),
     lambda db: db.once(INSERT + " RETURNING rowid"),

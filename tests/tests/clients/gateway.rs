@@ -6,7 +6,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
-use pagefold_tests::{Pagefold, Sql, binary, output, repository, skip};
+use pagefold_tests::{Pagefold, Sql, binary, connect, output, repository, skip};
 
 use crate::suite;
 
@@ -15,36 +15,41 @@ struct Gateway {
     process: Child,
     url: String,
     packages: PathBuf,
+    keys: tempfile::TempDir,
 }
 
 impl Gateway {
     /// With TLS and tokens, as it must have beyond its machine.
     fn start() -> Self {
         let packages = output(&mut Command::new(repository().join("scripts/install-gateway-clients")));
-        let pagefold = Pagefold::serve();
+        let keys = tempfile::tempdir().unwrap();
+        let trusted = output(Command::new(binary()).args(["token", "keygen", "signing"]).current_dir(&keys));
+        fs::write(keys.path().join("trusted"), trusted).unwrap();
+        let with_keys = format!("--token-keys={}/trusted", keys.path().display());
+        let pagefold = Pagefold::serve_with(&[&with_keys]);
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
         fs::write(pagefold.path("cert"), identity.cert.pem()).unwrap();
         fs::write(pagefold.path("key"), identity.signing_key.serialize_pem()).unwrap();
-        fs::write(pagefold.path("trusted"), pagefold.command(&["token", "keygen", "signing"])).unwrap();
         let mut command = pagefold.client(binary());
         command.args(["gateway", "--listen=127.0.0.1:0", "--idle-transaction=5m"]);
-        command.args(["--tls-cert=cert", "--tls-key=key", "--token-keys=trusted"]);
+        command.args(["--tls-cert=cert", "--tls-key=key", &with_keys]);
         let (mut process, mut line) = (command.stdout(Stdio::piped()).spawn().unwrap(), String::new());
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
         let url = line.trim().strip_prefix("GATEWAY_URL=").unwrap().to_owned();
-        Self { pagefold, process, url, packages: packages.trim().into() }
+        Self { pagefold, process, url, packages: packages.trim().into(), keys }
     }
 
     /// Each script is given the database's URL and a token, and leaves `guests` bookings.
     fn run(&self, mut program: Command, script: &str, guests: i64) {
-        let token = self.pagefold.command(&["token", "--key=signing", "--database=acme/*", "--access=write"]);
+        let key = format!("--key={}/signing", self.keys.path().display());
+        let token = self.pagefold.command(&["token", &key, "--database=acme/*", "--access=write"]);
         program
             .arg(suite("gateway").join(script))
             .arg(format!("{}/db/acme%2Fhotel/", self.url))
             .arg(token.trim());
         program.envs(["NODE_EXTRA_CA_CERTS", "SSL_CERT_FILE"].map(|name| (name, self.pagefold.path("cert"))));
         output(program.env("NO_PROXY", "127.0.0.1"));
-        let db = self.pagefold.open("acme/hotel");
+        let db = connect(&format!("{}&token={}", self.pagefold.uri("acme/hotel"), token.trim())).unwrap();
         assert_eq!(db.number("SELECT taken FROM rooms"), guests);
         assert_eq!(db.number("SELECT count(DISTINCT room) FROM bookings"), guests);
     }
