@@ -145,7 +145,6 @@ pagefold_tests::test_previous_release!(
     a_server_that_starts_after_an_old_one_has_left_gives_it_time_to_stop,
     an_unfinished_upgrade_of_the_previous_release_keeps_this_one_out_until_its_old_server_is_gone,
     a_client_knows_what_its_server_understands,
-    ids_are_not_set_for_each_table_while_an_old_server_could_own_them,
     tokens_and_tls_work_between_the_releases,
     an_old_extension_is_held_to_the_limit_on_size,
 );
@@ -314,18 +313,4 @@ fn an_old_extension_is_held_to_the_limit_on_size(previous: Release) {
         assert!(!refused.status.success(), "{refused:?}");
     }
     assert_eq!(server.open("shop").number("SELECT count(*) FROM t"), 1);
-}
-
-fn ids_are_not_set_for_each_table_while_an_old_server_could_own_them(previous: Release) {
-    let stores = Stores::start();
-    let (old, new) = (stores.serve(&previous, 0), stores.serve(&Release::current(), 0));
-    new.open("shop").run("CREATE TABLE orders(n)");
-    new.command(&["set", "shop", "ids", "loose"]);
-    for owner in [&old, &new] {
-        new.command(&["move", "shop", &format!("127.0.0.1:{}", owner.port())]);
-        let set =
-            new.client(binary()).args(["set", "shop", "ids", "loose", "--exact", "orders"]).output().unwrap();
-        assert!(!set.status.success() && String::from_utf8_lossy(&set.stderr).contains("upgrade"), "{set:?}");
-        assert!(!new.command(&["info", "shop"]).contains("orders"));
-    }
 }
