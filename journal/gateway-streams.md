@@ -26,6 +26,7 @@ The gateway keeps what the caller has begun and not ended, beside SQLite's own s
 - **A `COMMIT` that fails ends the transaction,** as on PostgreSQL. Keeping that failure too would have stopped every program that logs a busy commit and goes on.
 - **A new `BEGIN` ends a failure.** A program that knows what `OR ROLLBACK` does sends no `ROLLBACK`.
 - **A `ROLLBACK` ends it only once it has run.** A first form forgot the failure at the statement's first word, so `ROLLBACK the lot` would have let the rest be saved.
+  The sweep then found the same in a stream that had ended, and that a request of 9 MB was answered but not drained, so that Python saw a broken pipe.
 
 ## A stream that is gone
 

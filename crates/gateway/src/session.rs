@@ -67,8 +67,9 @@ impl Session {
         };
         let before = *standing;
         *standing = match Verb::of(sql) {
-            Verb::Other if before != Standing::NoTransaction => Standing::FailedTransaction,
-            _ => Standing::NoTransaction,
+            _ if before == Standing::NoTransaction || only_rolls_back(sql) => Standing::NoTransaction,
+            Verb::Begin | Verb::Commit => Standing::NoTransaction,
+            Verb::Rollback | Verb::Other => Standing::FailedTransaction,
         };
         // The stream's pragmas are gone too, so a caller who has not been told of that is told now.
         match before == Standing::FailedTransaction && only_rolls_back(sql) {

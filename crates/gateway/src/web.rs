@@ -74,9 +74,11 @@ async fn answer(
 ) -> Result<Response, Failure> {
     let (head, body) = request.into_parts();
     let mut body = body.into_data_stream();
-    route(service, &head, &path, &query, &mut body).await.inspect_err(|_| {
+    let response = route(service, &head, &path, &query, &mut body).await;
+    if !body.is_end_stream() {
         tokio::spawn(timeout(DRAIN_FOR, async move { while let Some(Ok(_)) = body.next().await {} }));
-    })
+    }
+    response
 }
 
 async fn route(
