@@ -4,6 +4,7 @@
 const Database = require("better-sqlite3");
 const { attempts, noteRead, noteWrite } = require("./attempt");
 const { busy } = require("./errors");
+const { PLAIN_BEGIN, UNNAMED_BEGIN, WAIT_IN_LINE_MS, hasManyWriters, isLocking, named } = require("./naming");
 const { Beginning } = require("./places");
 const { NO_WRITE, currentRequest, turns } = require("./requests");
 const { checkNotLost, mayBeTypeORMs, noteEndOf, noteLossOf, watchTypeORM } = require("./typeorm");
@@ -17,14 +18,12 @@ const { checkNotLost, mayBeTypeORMs, noteEndOf, noteLossOf, watchTypeORM } = req
  * @property {import("./attempt").Attempt} [attempt] The call of a function that it is for.
  * @property {number} began
  * @property {boolean} [isAbandoned] Its request has failed with a busy error, and it is about to be rolled back.
- * @property {Beginning | undefined} beginning It has one if it would be lost in a conflict, unless we see to the lock.
+ * @property {Beginning | undefined} beginning It has one if others could join it, in a process that has not asked for the lock.
  */
 
-const UNNAMED_BEGIN = /^\s*BEGIN(\s+(?:DEFERRED|IMMEDIATE))?(?:\s+TRANSACTION)?(?=\s*(;|$))/i;
 const SAVEPOINT = /^\s*SAVEPOINT\b/i;
 const COMMIT = /^\s*(COMMIT|END)\b|;\s*COMMIT[;\s]*$/i;
 const ENDING = /^\s*(COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT)\b[^;]*[;\s]*$/i;
-const PLAIN_BEGIN = /^\s*BEGIN(?!\s+(IMMEDIATE|EXCLUSIVE))[^;]*[;\s]*$/i;
 const BEGIN_CONCURRENT = "BEGIN IMMEDIATE TRANSACTION concurrent";
 const [FIRST_OF_TYPEORM, BEGIN_OF_TYPEORM] = ["PRAGMA foreign_keys = ON", "BEGIN TRANSACTION"];
 
@@ -32,8 +31,8 @@ const [FIRST_OF_TYPEORM, BEGIN_OF_TYPEORM] = ["PRAGMA foreign_keys = ON", "BEGIN
 const LONGEST_READ_MS = 1500;
 // A transaction can also end unseen, as when its connection is closed.
 const LONGEST_SLEEP_MS = 20;
-// better-sqlite3's busy timeout, and what takes its place where all writers stand in one line.
-const [USUAL_WAIT_MS, WAIT_IN_LINE_MS] = [5000, 30_000];
+// better-sqlite3's busy timeout.
+const USUAL_WAIT_MS = 5000;
 
 /** @type {Map<Database.Database, Transaction>} */
 const open = new Map();
@@ -53,6 +52,11 @@ const enclosed = new WeakMap();
  * @type {WeakSet<Database.Database>}
  */
 const haveSteppedOut = new WeakSet();
+/**
+ * Those on which Knex is beginning a transaction of its own, and so keeps them from other requests until that ends.
+ * @type {WeakSet<Database.Database>}
+ */
+const areBeingLent = new WeakSet();
 /** @type {WeakMap<Database.Database, boolean>} */
 const arePagefold = new WeakMap();
 const state = { isLocking: false, sharesTransactions: false };
@@ -93,14 +97,6 @@ function lengthenWait(db) {
   haveTheirWait.add(db);
   if (isUsual) db.prepare(`PRAGMA busy_timeout = ${WAIT_IN_LINE_MS}`);
 }
-
-/**
- * Whether the program's SQL begins a transaction that others could join, and that takes no lock by itself.
- * @param {Database.Database} db
- * @param {string} sql
- */
-const couldLoseOthers = (db, sql) =>
-  !state.isLocking && process.env.PAGEFOLD_WRITERS === "many" && !isLent(db) && (UNNAMED_BEGIN.test(sql) || SAVEPOINT.test(sql));
 
 /**
  * It is busy if another writer has got ahead. It acts as it is prepared.
@@ -178,13 +174,13 @@ function watch(db, sql, isPrograms, run) {
   if (transaction) transaction.mayMakeWay = false;
   for (const [other, its] of open) if (other !== db && other.name === db.name) makeWay(other, its);
   if (transaction?.beginning?.hasAwaited() && !ENDING.test(sql)) takeLock(db);
-  const beginning = transaction ? transaction.beginning : isPrograms && couldLoseOthers(db, sql) ? new Beginning() : undefined;
-  const takesLock = !transaction && beginning?.takesLock;
+  const mayName = !db.inTransaction && !isLocking() && hasManyWriters();
+  const isPrivate = !isPrograms || areBeingLent.has(db);
+  const mayBeJoined = mayName && !isPrivate && (UNNAMED_BEGIN.test(sql) || SAVEPOINT.test(sql));
+  const beginning = mayBeJoined ? new Beginning() : transaction?.beginning;
+  const isConcurrent = mayName && (isPrivate || (beginning?.takesLock === false && !(sql === BEGIN_OF_TYPEORM && mayBeTypeORMs(db))));
   try {
-    const keepsText = SAVEPOINT.test(sql) || (sql === BEGIN_OF_TYPEORM && mayBeTypeORMs(db));
-    const text = takesLock && !keepsText ? sql.replace(UNNAMED_BEGIN, "BEGIN$1 TRANSACTION locked") : withoutHabit(db, sql);
-    const result = noticingLoss(db, () => run(text));
-    if (takesLock && keepsText && db.inTransaction) takeLock(db);
+    const result = noticingLoss(db, () => run(isConcurrent ? named(sql, "concurrent") : withoutHabit(db, sql)));
     if (COMMIT.test(sql) && enclosed.has(db) && attempts.getStore()?.db !== db) haveSteppedOut.add(db);
     return result;
   } finally {
@@ -291,4 +287,4 @@ Object.assign(Database.prototype, {
  */
 const beginAlone = (db, sql) => watch(db, sql, false, () => exec.call(db, sql));
 
-module.exports = { BEGIN_CONCURRENT, NO_WRITE, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions, turns };
+module.exports = { BEGIN_CONCURRENT, NO_WRITE, areBeingLent, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions, turns };

@@ -4,6 +4,9 @@ const { existsSync, readFileSync, statSync } = require("node:fs");
 const path = require("node:path");
 const { isProxy } = require("node:util").types;
 const { isMainThread } = require("node:worker_threads");
+const { watchAddons } = require("./addons");
+const { builtInSqlite, watchBuiltIn } = require("./builtin");
+const { hasManyWriters, noteLocking } = require("./naming");
 
 /** @typedef {{ loadExtension(path: string, entry?: string): unknown, close(): unknown }} Loader */
 
@@ -31,7 +34,7 @@ const extension = existsSync(own) ? own : (find(`${NATIVE_PACKAGE}/libpagefold.s
 
 const hasBetterSqlite3 = Boolean(find("better-sqlite3"));
 
-let hasWarned = false;
+let [hasWarned, isWatching] = [false, false];
 
 // Gains a way to run a program where the extension can't load. It is off because what is written there reaches no other machine.
 // Set it on a developer's machine only. See journal/packages-everywhere.md.
@@ -46,38 +49,11 @@ function isLocal() {
   return (hasWarned = true);
 }
 
-/** @returns {any} `node:sqlite`, if this Node has it and lets it load extensions. */
-function builtInSqlite() {
-  // Its warning that it is experimental would reach programs that don't use it.
-  const { emitWarning } = process;
-  process.emitWarning = () => {};
-  try {
-    const sqlite = /** @type {any} */ (process.getBuiltinModule?.("node:sqlite"));
-    if (!sqlite || (sqlite.DatabaseSync.prototype.loadExtension && !process.permission)) return sqlite;
-    keepToMemory(sqlite.DatabaseSync.prototype);
-  } finally {
-    process.emitWarning = emitWarning;
-  }
-}
-
-/**
- * A `node:sqlite` that can't load the extension would write the listed files locally.
- * @param {any} prototype That of its connections.
- */
-function keepToMemory(prototype) {
-  for (const name of ["exec", "prepare", "createTagStore", "applyChangeset"].filter((it) => it in prototype)) {
-    const plain = prototype[name];
-    prototype[name] = function (/** @type {unknown[]} */ ...given) {
-      if (this.location?.() === null) return plain.apply(this, given);
-      throw new Error("node:sqlite can't load Pagefold before Node 22.13 or under --permission, and would write a local file");
-    };
-  }
-}
-
 /**
  * Has each driver's SQLite call an entry point of these copies of the extension.
  * @param {Iterable<string>} copies
  * @param {string} entry
+ * @returns {Loader[]} The connections that have done so, closed.
  */
 function enter(copies, entry) {
   if (!existsSync(extension)) throw new Error(MISSING);
@@ -95,22 +71,7 @@ function enter(copies, entry) {
     for (const copy of copies) db.loadExtension(copy, entry);
     db.close();
   }
-}
-
-// With no better-sqlite3 in sight only node:sqlite has the extension. Any other SQLite, such as an ORM's own copy of a driver,
-// would write the listed files locally.
-function refuseOtherDrivers() {
-  /** @param {string} file */
-  const check = (file) => {
-    if (!/sqlite.*\.node$/.test(file.replace(/.*\/node_modules\//, ""))) return;
-    throw new Error(`${file} would write local files; use node:sqlite, or install better-sqlite3 and pagefold in one project`);
-  };
-  Object.keys(require.cache).forEach(check);
-  const { dlopen } = process;
-  process.dlopen = (...given) => {
-    check(given[1]);
-    dlopen(...given);
-  };
+  return connections;
 }
 
 /** @param {{ files?: string, writers?: "one" | "many" }} [options] */
@@ -121,16 +82,22 @@ function load({ files, writers } = {}) {
   if (writers) process.env.PAGEFOLD_WRITERS = writers;
   try {
     checkSettings();
-    enter([extension], "sqlite3_pagefold_init");
-    if (!hasBetterSqlite3) refuseOtherDrivers();
+    const served = enter([extension], "sqlite3_pagefold_init");
+    if (hasManyWriters()) lockUnnamedTransactions();
+    if (!isWatching) watchAddons(extension, served), watchBuiltIn();
+    isWatching = true;
   } catch (error) {
     Object.assign(process.env, { PAGEFOLD_FILES, PAGEFOLD_WRITERS });
     throw error;
   }
 }
 
+function lockAllTransactions() {
+  if (!isLocal()) lockUnnamedTransactions();
+  noteLocking();
+}
+
 function lockUnnamedTransactions() {
-  if (isLocal()) return;
   // Another copy of the extension may have come first, and then serves the connections.
   const maps = existsSync(extension) ? readFileSync("/proc/self/maps", "utf8") : "";
   enter(new Set([extension, ...(maps.match(/\/.*\/libpagefold\.so$/gm) ?? [])]), "sqlite3_pagefold_lock_init");
@@ -161,4 +128,4 @@ function checkSettings() {
   }
 }
 
-module.exports = { extension, hasBetterSqlite3, load, lockUnnamedTransactions };
+module.exports = { extension, hasBetterSqlite3, load, lockAllTransactions };

@@ -4,7 +4,7 @@
 const { EventEmitter } = require("node:events");
 const Database = require("better-sqlite3");
 const { isInside } = require("./attempt");
-const { NO_WRITE, enclosed, isPagefold, nextEnd, transactions } = require("./driver");
+const { NO_WRITE, areBeingLent, enclosed, isPagefold, nextEnd, transactions } = require("./driver");
 const { codeOf } = require("./errors");
 const { besideHolders, holdersBeside } = require("./holders");
 
@@ -86,6 +86,7 @@ function query(db, sql, ending, value) {
     try {
       // The failure of a needless ROLLBACK would hide the error that has ended the transaction.
       if (ending === ROLLS_BACK && !db.inTransaction) return undefined;
+      if (!ending && !this.outerTx && "__knexUid" in db) areBeingLent.add(db);
       const result = await send.apply(client, args);
       if (!ending && !this.outerTx) enclosed.set(db, this);
       return result;
@@ -93,6 +94,8 @@ function query(db, sql, ending, value) {
       if (isOutermostEnd || codeOf(error)) failures.set(this, error);
       if (isOutermostEnd && db.inTransaction) db.exec("ROLLBACK");
       throw error;
+    } finally {
+      areBeingLent.delete(db);
     }
   };
   try {

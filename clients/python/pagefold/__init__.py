@@ -7,14 +7,13 @@ Importing this registers Pagefold's VFS with Python's own `sqlite3`.
 """
 
 import functools
-import json
 import sqlite3
 from collections.abc import Callable
 from datetime import datetime
 from typing import Any, ParamSpec, TypeVar, cast, overload
 from urllib.parse import quote, urlencode
 
-from . import _attempt, _autocommit, _cursors, _local, _locking, _spooling
+from . import _attempt, _autocommit, _cursors, _local, _locking, _spooling, _witness
 from ._attempt import AlreadySavedError, is_busy, note_effects
 from ._load import EXTENSION, load
 from ._locking import lock_transactions, reading
@@ -36,7 +35,6 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 _PARAMETERS = ("at", "version", "staleness", "writers", "url", "token", "mode")
-_NUMBER = "PRAGMA pagefold_transaction"
 _PARTLY_SAVED = "the function has gone on after its transaction ended unsaved, so only a part of its work is saved"
 
 load()
@@ -87,24 +85,22 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
                 db.execute("ROLLBACK")
 
     def finish(attempt: _attempt.Attempt) -> _T:
-        number, commits, changes = _locking.ask(db, f"{_NUMBER} = watch"), _commits(db), db.total_changes
-        has_returned = False
+        witness, has_returned = _witness.of(db), False
         try:
             try:
                 result, has_returned = attempt.call(work), True
             finally:
+                fate = witness.fate()
                 # As by `with db:`.
-                if _commits(db) not in (commits, None):
+                if fate.has_saved:
                     attempt.note_effect()
-                    unsaved = _locking.ask(db, f"{_NUMBER} = unsaved")
-                    # An older extension does not say which. A later one's own error, if the function passes it on, says more.
-                    if unsaved in (number, "true", None) or has_returned and unsaved != "false":
+                    # A later one's own error, if the function passes it on, says more.
+                    if fate.has_lost_first or has_returned and fate.has_lost_any:
                         raise sqlite3.OperationalError(_PARTLY_SAVED)
                     attempt.has_committed = True
-            has_ended = number and not (db.in_transaction and _locking.ask(db, _NUMBER) in (number, None))
-            if has_ended and not attempt.has_committed and db.total_changes != changes:
+            if fate.has_lost_any:
                 raise sqlite3.OperationalError(_attempt.ROLLED_BACK)
-            if db.in_transaction or not number:
+            if db.in_transaction:
                 db.execute("COMMIT")
             return result
         except sqlite3.Error as error:
@@ -118,12 +114,6 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
 
     with _autocommit.taken_over(db):
         return _attempt.transact(run, timeout, repeatable)
-
-
-def _commits(db: sqlite3.Connection) -> int | None:
-    """How often the connection has saved something. A local file does not say."""
-    stats = _locking.ask(db, "PRAGMA pagefold_stats")
-    return int(json.loads(stats)["commits"]) if stats else None
 
 
 @overload

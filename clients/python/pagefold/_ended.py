@@ -18,6 +18,8 @@ _TO_SAVEPOINT = re.compile(r"\bTO\b", re.IGNORECASE)
 
 
 class Connection(_attempt.Connection):
+    #: How many of its transactions an error has rolled back.
+    times_undone = 0
     _ended_by: sqlite3.Error | None = None
     #: The program has been told that its commit has failed, or has begun by a savepoint and will send no `ROLLBACK`.
     _is_exempt = False
@@ -31,6 +33,7 @@ class Connection(_attempt.Connection):
         try:
             return step(*arguments)
         except sqlite3.Error as error:
+            self.times_undone += was_open and not super().in_transaction
             is_interruption = _attempt.code_of(error) == sqlite3.SQLITE_INTERRUPT
             if is_interruption and was_open and not (self._is_exempt or self.in_transaction):
                 self._ended_by = error

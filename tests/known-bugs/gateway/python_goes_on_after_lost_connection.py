@@ -1,4 +1,4 @@
-"""A Python program that passes over an error of the network in a transaction has that transaction's later writes saved without its first.
+"""A Python program that passes over an error of the network has its transaction's later writes saved without the first.
 
 Cause: if a request gets no answer or an HTTP error, turso_serverless forgets its stream, and begins a new transaction at the next
 write. The gateway can't tell that from any other new stream. Control: the gateway is back before the next statement.

@@ -1,4 +1,4 @@
-"""The gateway's own `replace`, `instr`, `unhex` and trims give what SQLite's do, for random texts, blobs and numbers in each encoding.
+"""The gateway's own `replace`, `instr` and trims give what SQLite's do, for random texts, blobs and numbers in each encoding.
 Otherwise a row that it inserts would be missing from an index on such an expression.
 """
 

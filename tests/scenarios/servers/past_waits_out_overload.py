@@ -1,4 +1,4 @@
-"""A version inside the window opens while its server is overloaded, as the present does. SQLITE_CANTOPEN would say that it had expired.
+"""A version inside the window opens while its server is overloaded. SQLITE_CANTOPEN would say that it had expired.
 
 A hundred threads read while the server gets almost no time for some seconds. Control: the server is left alone.
 """

@@ -122,6 +122,11 @@ fn the_node_package_loads_or_says_why_not() {
 }
 
 #[test]
+fn in_node_a_write_that_joins_a_transaction_is_not_lost_to_a_conflict() {
+    output(node(&Pagefold::serve()).arg(suite("node/joined.js")));
+}
+
+#[test]
 fn a_function_in_node_runs_once_and_may_use_up_its_inputs() {
     for writers in ["many", "one"] {
         output(node(&serve_for_rivals()).env("PAGEFOLD_WRITERS", writers).arg(suite("node/inputs.js")));

@@ -49,6 +49,7 @@ suites! {
     node_built_in: "node/built_in.js",
     node_function: "node/function.js",
     node_inputs: "node/inputs.js",
+    node_joined: "node/joined.js",
     node_loading: "node/loading.js",
     node_locked: "node/locked.js",
     node_outcomes: "node/outcomes.js",

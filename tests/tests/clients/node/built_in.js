@@ -2,15 +2,15 @@
 
 const assert = require("node:assert/strict");
 const { execFileSync } = require("node:child_process");
-const { cpSync, mkdirSync, symlinkSync, writeFileSync } = require("node:fs");
+const { cpSync, existsSync, mkdirSync, symlinkSync, writeFileSync } = require("node:fs");
 const path = require("node:path");
-const { DatabaseSync } = require("node:sqlite");
+const sqlite = require("node:sqlite");
 const { test } = require("node:test");
 const Database = require("better-sqlite3");
 const pagefold = require("pagefold");
 
 pagefold.load({ files: "shop.db=shop", writers: "many" });
-const db = new DatabaseSync("shop.db");
+const db = new sqlite.DatabaseSync("shop.db");
 db.exec("CREATE TABLE visits(client TEXT)");
 const visits = () => new Database("shop.db").prepare("SELECT client FROM visits").pluck().all();
 
@@ -52,9 +52,24 @@ test("nor is one that only an ORM can find, whether it comes before the extensio
   writeFileSync("nested/node_modules/orm/index.js", 'module.exports = (file) => new (require("better-sqlite3"))(file)');
   const options = { cwd: "nested", env: { ...process.env, NODE_PATH: "" }, stdio: "pipe" };
   for (const before of ["", 'require("orm")(":memory:")']) {
-    const program = `${before}; require("pagefold").load(); require("orm")("shop.db")`;
-    assert.throws(() => execFileSync(process.execPath, ["--eval", program], options), /would write local files/);
+    const program = `${before}; require("pagefold").load(); require("orm")("shop.db").exec("INSERT INTO visits VALUES ('orm')")`;
+    execFileSync(process.execPath, ["--eval", program], options);
   }
+  assert.deepEqual(visits(), ["beside", "alone", "orm", "orm"]);
+  assert.ok(!existsSync("nested/shop.db"));
+});
+
+test("a backup ends while its own connection goes on writing", { timeout: 120_000 }, async () => {
+  db.exec("CREATE TABLE large AS WITH RECURSIVE c(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM c LIMIT 5000) SELECT randomblob(3000) FROM c");
+  const progress = () => db.exec("INSERT INTO large VALUES (1)");
+  writeFileSync("copy.bak", "");
+  await sqlite.backup(db, "copy.bak", { rate: 10, progress });
+  assert.ok(new sqlite.DatabaseSync("copy.bak").prepare("SELECT count(*) AS n FROM large").get().n >= 5000);
+});
+
+test("a connection that has no busy timeout of its own waits its turn", () => {
+  const wait = (options) => new sqlite.DatabaseSync("shop.db", options).prepare("PRAGMA busy_timeout").get().timeout;
+  assert.deepEqual([wait({}), wait({ timeout: 100 })], [30_000, 100]);
 });
 
 test("under the permission model, where it can't load the extension, it writes no local file", () => {

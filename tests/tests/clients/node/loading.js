@@ -3,6 +3,8 @@
 const assert = require("node:assert/strict");
 const { execFileSync } = require("node:child_process");
 const { once } = require("node:events");
+const { cpSync, writeFileSync } = require("node:fs");
+const path = require("node:path");
 const { beforeEach, test } = require("node:test");
 const { Worker } = require("node:worker_threads");
 const Database = require("better-sqlite3");
@@ -90,4 +92,22 @@ test("a program that is not changed at all comes in through --require, and its w
   const env = { ...process.env, PAGEFOLD_WRITERS: undefined };
   execFileSync(process.execPath, ["--require", "pagefold/register", "--eval", program], { env });
   assert.equal(count(), 7);
+});
+
+test("an ORM's own copy of the driver gets the extension, and any other addon with a SQLite is refused", () => {
+  const original = path.dirname(require.resolve("better-sqlite3/package.json"));
+  const filter = (file) => !/\/(deps|obj[^/]*|[^/]*\.a)$/.test(file);
+  for (const name of ["better-sqlite3", "other-sqlite"]) cpSync(original, `orm/node_modules/${name}`, { recursive: true, filter });
+  writeFileSync("orm/node_modules/other-sqlite/package.json", JSON.stringify({ name: "other-sqlite", main: "lib/index.js" }));
+  const run = (name, before) => {
+    const program = `
+      const open = (file) => new (require("./orm/node_modules/${name}"))(file);
+      ${before}; require("pagefold").load(); open("counter.db").exec("UPDATE counter SET n = n + 1")`;
+    execFileSync(process.execPath, ["--eval", program], { stdio: "pipe" });
+  };
+  for (const before of ["", 'open(":memory:")']) {
+    run("better-sqlite3", before);
+    assert.throws(() => run("other-sqlite", before), /would write local files/);
+  }
+  assert.equal(count(), 2);
 });

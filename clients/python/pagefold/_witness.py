@@ -1,0 +1,58 @@
+"""What has become of a function's transaction on a bare connection, which the function may have ended or let fail."""
+
+import json
+import secrets
+import sqlite3
+from contextlib import suppress
+from typing import NamedTuple
+
+from . import _locking
+
+_NUMBER = "PRAGMA pagefold_transaction"
+
+
+class Fate(NamedTuple):
+    #: The function has committed something by itself.
+    has_saved: bool
+    #: The transaction that it was given has ended unsaved.
+    has_lost_first: bool
+    #: That one has, or a later one that had written.
+    has_lost_any: bool
+
+
+class _OnCluster:
+    def __init__(self, db: sqlite3.Connection, number: str) -> None:
+        self._db, self._number = db, number
+        self._before = self._commits()
+
+    def _commits(self) -> int | None:
+        """A closed connection does not say."""
+        stats = _locking.ask(self._db, "PRAGMA pagefold_stats")
+        return int(json.loads(stats)["commits"]) if stats else None
+
+    def fate(self) -> Fate:
+        unsaved = _locking.ask(self._db, f"{_NUMBER} = unsaved")
+        return Fate(self._commits() not in (self._before, None), unsaved in (self._number, None), unsaved != "false")
+
+
+class _OnFile:
+    """A savepoint lasts as long as the transaction. A number in the temporary database outlasts it only if it commits."""
+
+    def __init__(self, db: sqlite3.Connection) -> None:
+        self._db, self._mark = db, secrets.randbits(31)
+        self._times_undone = getattr(db, "times_undone", 0)
+        sqlite3.Cursor(db).execute(f"PRAGMA temp.user_version = {self._mark}")
+        sqlite3.Cursor(db).execute("SAVEPOINT pagefold_function")
+
+    def fate(self) -> Fate:
+        with suppress(sqlite3.Error):
+            sqlite3.Cursor(self._db).execute("RELEASE pagefold_function")
+            return Fate(has_saved=False, has_lost_first=False, has_lost_any=False)
+        is_saved = str(_locking.ask(self._db, "PRAGMA temp.user_version")) == str(self._mark)
+        return Fate(is_saved, not is_saved, not is_saved or getattr(self._db, "times_undone", 0) != self._times_undone)
+
+
+def of(db: sqlite3.Connection) -> _OnCluster | _OnFile:
+    """Comes just after the transaction has begun."""
+    number = _locking.ask(db, f"{_NUMBER} = watch")
+    return _OnCluster(db, number) if number else _OnFile(db)
