@@ -81,7 +81,7 @@ impl Client {
     }
 
     /// The busy handler of a call that has none of the application's. It waits out an overload as it would an outage.
-    pub(crate) fn patience(&self) -> impl BusyHandler + use<> {
+    pub(crate) fn own_busy_handler(&self) -> impl BusyHandler + use<> {
         // One that allows more than the timeout is not turned away early for a crowd.
         let mut allowance = Some(self.0.settings.timeout.saturating_add(2 * GRACE));
         move || allowance.take()

@@ -25,7 +25,7 @@ impl Admin {
             )
         };
         let (mut past, mut live) = (open(at)?, open(At::Latest)?);
-        past.begin(Purpose::Read, &mut self.client.patience())?;
+        past.begin(Purpose::Read, &mut self.client.own_busy_handler())?;
         if past.size() == 0 {
             return Err(Error::Invalid(format!("{name} was empty then; drop it instead")));
         }

@@ -6,14 +6,14 @@ use serde::de::{Deserializer, Error, IgnoredAny, MapAccess, Visitor};
 
 /// What a caller takes its stream to have.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
+pub enum Position {
     NoTransaction,
     Transaction,
     /// One that it has been told has failed, and that it has not ended.
     FailedTransaction,
 }
 
-impl Standing {
+impl Position {
     pub fn of(baton: &str) -> Self {
         match baton.as_bytes() {
             [b'n', ..] => Self::NoTransaction,

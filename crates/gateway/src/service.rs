@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use crate::address::Address;
 use crate::alarm::Alarms;
 use crate::answer::{Form, Room};
-use crate::baton::Standing;
+use crate::baton::Position;
 use crate::callers::{Caller, Callers};
 use crate::failure::Failure;
 use crate::guarded::Guarded;
@@ -126,7 +126,7 @@ impl Service {
         _ = spawn_blocking(|| drop(stream)).await;
         match form {
             Form::Cursor if had_transaction => {
-                let baton = Standing::FailedTransaction.new_baton();
+                let baton = Position::FailedTransaction.new_baton();
                 Ok(Room::new(&caller.account).into_answer(form, Some(&baton), &[Err(failure)]))
             }
             // A pipeline's answer would need a result for each of its requests.

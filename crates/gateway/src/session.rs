@@ -5,7 +5,7 @@
 //! until its caller has ended the transaction too.
 
 use crate::answer::{Room, Rows};
-use crate::baton::Standing;
+use crate::baton::Position;
 use crate::connection::Connection;
 use crate::failure::{Failure, Kind};
 use crate::request::Arguments;
@@ -14,25 +14,25 @@ use crate::verb::{Verb, only_rolls_back};
 pub enum Session {
     Open(Connection),
     /// With what each statement is told.
-    Ended(Standing, Failure),
+    Ended(Position, Failure),
 }
 
 impl Session {
-    pub fn ended(standing: Standing) -> Self {
+    pub fn ended(position: Position) -> Self {
         let why = "this was not run, since the stream has ended, and any transaction of it was rolled back";
-        Self::Ended(standing, Kind::StreamEnded.because(why))
+        Self::Ended(position, Kind::StreamEnded.because(why))
     }
 
-    pub fn standing(&self) -> Standing {
+    pub fn position(&self) -> Position {
         match self {
-            Self::Open(db) if db.is_in_transaction() => Standing::Transaction,
-            Self::Open(_) => Standing::NoTransaction,
-            Self::Ended(standing, _) => *standing,
+            Self::Open(db) if db.is_in_transaction() => Position::Transaction,
+            Self::Open(_) => Position::NoTransaction,
+            Self::Ended(position, _) => *position,
         }
     }
 
     pub fn is_autocommit(&self) -> bool {
-        self.standing() == Standing::NoTransaction
+        self.position() == Position::NoTransaction
     }
 
     pub fn connection(&mut self) -> Result<&mut Connection, Failure> {
@@ -61,18 +61,18 @@ impl Session {
         sql: &str,
         work: impl FnOnce(&mut Connection) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let (standing, failure) = match self {
+        let (position, failure) = match self {
             Self::Open(db) => return work(db),
-            Self::Ended(standing, failure) => (standing, failure),
+            Self::Ended(position, failure) => (position, failure),
         };
-        let before = *standing;
-        *standing = match Verb::of(sql) {
-            _ if before == Standing::NoTransaction || only_rolls_back(sql) => Standing::NoTransaction,
-            Verb::Begin | Verb::Commit => Standing::NoTransaction,
-            Verb::Rollback | Verb::Other => Standing::FailedTransaction,
+        let before = *position;
+        *position = match Verb::of(sql) {
+            _ if before == Position::NoTransaction || only_rolls_back(sql) => Position::NoTransaction,
+            Verb::Begin | Verb::Commit => Position::NoTransaction,
+            Verb::Rollback | Verb::Other => Position::FailedTransaction,
         };
         // The stream's pragmas are gone too, so a caller who has not been told of that is told now.
-        match before == Standing::FailedTransaction && only_rolls_back(sql) {
+        match before == Position::FailedTransaction && only_rolls_back(sql) {
             true => Ok(T::default()),
             false => Err(failure.clone()),
         }
@@ -84,9 +84,9 @@ impl Session {
         if let Self::Open(db) = self
             && failure.kind.ends_stream()
         {
-            let standing =
-                if db.is_in_transaction() { Standing::FailedTransaction } else { Standing::NoTransaction };
-            *self = Self::ended(standing);
+            let position =
+                if db.is_in_transaction() { Position::FailedTransaction } else { Position::NoTransaction };
+            *self = Self::ended(position);
         }
         failure
     }

@@ -9,7 +9,7 @@ use pagefold_web::Permit;
 use crate::address::Address;
 use crate::answer::{Reply, Room};
 use crate::batch;
-use crate::baton::Standing;
+use crate::baton::Position;
 use crate::callers::Caller;
 use crate::failure::{Failure, Kind};
 use crate::memory::Charge;
@@ -55,8 +55,8 @@ impl Stream {
     }
 
     /// `None` once its caller has closed it.
-    pub fn standing(&self) -> Option<Standing> {
-        (!self.is_closed_by_caller).then(|| self.session.standing())
+    pub fn position(&self) -> Option<Position> {
+        (!self.is_closed_by_caller).then(|| self.session.position())
     }
 
     pub fn is_in_transaction(&self) -> bool {
@@ -101,7 +101,7 @@ impl Stream {
             }
             Request::GetAutocommit => Reply::Autocommit(session.is_autocommit()),
             Request::Close => {
-                (*session, self.is_closed_by_caller) = (Session::ended(Standing::NoTransaction), true);
+                (*session, self.is_closed_by_caller) = (Session::ended(Position::NoTransaction), true);
                 Reply::Done("close")
             }
         })

@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::address::Address;
-use crate::baton::Standing;
+use crate::baton::Position;
 use crate::callers::Caller;
 use crate::failure::{Failure, Kind};
 use crate::session::Session;
@@ -77,18 +77,18 @@ impl Streams {
              back once it has been idle for {:?}",
             self.idle_transaction
         ));
-        match Standing::of(baton) {
+        match Position::of(baton) {
             // At an HTTP error a client drops its baton, and its next statement opens another stream.
-            Standing::NoTransaction => Err(failure),
-            standing => {
-                Ok(Stream::new(caller.clone(), address.clone(), Session::Ended(standing, failure), None))
+            Position::NoTransaction => Err(failure),
+            position => {
+                Ok(Stream::new(caller.clone(), address.clone(), Session::Ended(position, failure), None))
             }
         }
     }
 
     /// Returns the baton for the stream's next request. One that a failure has ended is not kept, and gets a baton all the same.
     pub fn put(&self, stream: Stream) -> Option<String> {
-        let baton = stream.standing()?.new_baton();
+        let baton = stream.position()?.new_baton();
         if stream.is_open() {
             let until = Instant::now()
                 + if stream.is_in_transaction() { self.idle_transaction } else { LONGEST_IDLE };

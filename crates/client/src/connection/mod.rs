@@ -127,7 +127,7 @@ impl Connection {
             connection.is_unproven = !exists && create && !connection.read_only;
             if fixed || !exists && !connection.is_unproven {
                 let busy_handler: &mut dyn BusyHandler =
-                    if fixed { &mut client.patience() } else { &mut NoWait };
+                    if fixed { &mut client.own_busy_handler() } else { &mut NoWait };
                 match connection.take_snapshot(target.at, Purpose::Read, None, busy_handler) {
                     // The owner is overloaded or stuck. The first statement has a busy handler, and will find out.
                     Err(Error::Busy(_)) if !fixed => {}
