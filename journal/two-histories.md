@@ -1,5 +1,7 @@
 # A promotion or a recovery that may leave two histories needs a word of its own
 
+[Terms](terms.md) have since taken the place of the attestations below, and `recover --from` [now asks](bugs/recovery-from-live-store-never-asks.md) beside a live pack store.
+
 ## The problem
 
 `promote --source-is-down` was the operator's word that the source takes no writes. In an outage everybody types it. If the source was only cut off, and no `follow` was running, both regions

@@ -1,6 +1,7 @@
 """A network of the script's own, and faults in it."""
 
 import contextlib
+import math
 import os
 import socket
 import time
@@ -63,25 +64,44 @@ def heal():
 
 
 class Link:
-    """A network to a server's port, which alters no byte. `sent` counts what has gone there, at up to `rate` bytes a second."""
+    """A network to a server's port, which alters no byte. `sent` counts what has gone there, at up to `rate` bytes a second.
 
-    def __init__(self, port, rate):
+    Each piece takes `delay` seconds. From `cut` until `mend` it closes every connection.
+    """
+
+    def __init__(self, port, rate=math.inf, delay=0):
         self.listener, self.port, self.rate, self.sent = socket.create_server(("127.0.0.1", 0)), port, rate, 0
+        self.delay, self.is_cut, self.sockets = delay, False, []
         self.url = f"pagefold://127.0.0.1:{self.listener.getsockname()[1]}"
         in_thread(self.accept)
 
     def accept(self):
         while True:
-            near, far = self.listener.accept()[0], socket.create_connection(("127.0.0.1", self.port))
+            near = self.listener.accept()[0]
+            if self.is_cut:
+                near.close()
+                continue
+            far = socket.create_connection(("127.0.0.1", self.port))
+            self.sockets += near, far
             for source, sink in (near, far), (far, near):
                 source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 in_thread(self.carry, source, sink, source is near)
 
     def carry(self, source, sink, is_upward):
         with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
+            while (data := source.recv(1 << 16)) and not self.is_cut:
+                time.sleep(self.delay)
                 sink.sendall(data)
                 if is_upward:
                     self.sent += len(data)
                     time.sleep(len(data) / self.rate)
             sink.shutdown(socket.SHUT_RDWR)
+
+    def cut(self) -> None:
+        self.is_cut = True
+        while self.sockets:
+            with contextlib.suppress(OSError):
+                self.sockets.pop().shutdown(socket.SHUT_RDWR)
+
+    def mend(self) -> None:
+        self.is_cut = False

@@ -7,11 +7,14 @@ import os
 import shutil
 import tempfile
 import time
+from typing import Any
 
 from .by_url import elsewhere, follow, names, say, serve, write
 from .clocks import now
+from .connections import in_new_process
+from .network import Link
 from .processes import kill_tree, thread_states
-from .programs import free_address
+from .programs import free_address, port_of
 from .script import TMP, give_up, wait_for
 
 BACKUP = TMP + "/backup"
@@ -73,6 +76,17 @@ def _survivors_of(following):
             if "--survivor" in words.read() and os.readlink(folder + "/fd/0") in pipes:
                 found.append(int(os.path.basename(folder)))
     return found
+
+
+def link_to(cluster: Any, delay: float = 0) -> Link:
+    """A way to a lone server that can be cut."""
+    return Link(port_of(cluster.address), delay=delay)
+
+
+def takes_writes(cluster: Any, timeout: str = "2s") -> bool:
+    """Whether it acknowledges a commit to `shop`."""
+    statements = "PRAGMA busy_timeout = 300", "INSERT INTO t VALUES (2)"
+    return bool(in_new_process("shop", statements, 5, PAGEFOLD_URL=cluster.url, PAGEFOLD_TIMEOUT=timeout) == [])
 
 
 def restored():

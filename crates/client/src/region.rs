@@ -2,7 +2,7 @@
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster, Manage};
-use pagefold_protocol::region::{Answer, Pledge, Request, Step};
+use pagefold_protocol::region::{Answer, Request, Step};
 
 use crate::net::{Outcome, Remote, Touch};
 use crate::{Admin, Error, Name};
@@ -17,15 +17,10 @@ impl Admin {
         of_region(response.map_err(Error::Unavailable)??)
     }
 
-    /// Shows a server that `pagefold follow` is running. If that has heard, this says whether it awaits a farewell.
-    /// It fails if that refuses the token.
-    pub fn keep_in_touch(&self, touch: &mut Touch, pledge: Pledge) -> Result<Option<bool>, Error> {
-        touch.give(&self.client.process()?.network, pledge)
-    }
-
-    /// Tells a server that `pagefold follow` has ended, and says whether it has heard.
-    pub fn say_farewell(&self, touch: &mut Touch, pledge: Pledge) -> Result<bool, Error> {
-        Ok(touch.say_farewell(&self.client.process()?.network, pledge))
+    /// Asks a server once, on the connections that show it that `pagefold follow` is running. It gives nothing if no answer comes
+    /// soon, [`Error::Denied`] if the token is refused, and [`Error::Invalid`] if the server is too old for the request.
+    pub fn touch(&self, touch: &Touch, request: Request) -> Result<Option<Answer>, Error> {
+        touch.ask(&self.client.process()?.network, request)?.map(of_region).transpose()
     }
 
     /// Asks the owner of a database, if that still has this name. Without an id, it asks whichever has.

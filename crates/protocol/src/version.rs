@@ -7,7 +7,7 @@ use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Refusal, Request, Setting, transaction};
+use crate::{Answer, Refusal, Request, Setting, admin, region, transaction};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,6 +45,13 @@ impl<T: Borrow<transaction::Request>> Request<T> {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
+            Self::Cluster(admin::Cluster::Region(
+                region::Request::TakeTerm { .. }
+                | region::Request::NewestTerm(_)
+                | region::Request::PromoteAfter(_)
+                | region::Request::Sign(_)
+                | region::Request::EndTerm(_),
+            )) => ProtocolVersion::V8,
             Self::Counted(_, change) => change.uncounted::<T>().since(),
             _ => ProtocolVersion::OLDEST,
         }
@@ -67,7 +74,12 @@ impl Setting {
 impl Answer {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
-        ProtocolVersion::OLDEST
+        match self {
+            Self::Admin(admin::Answer::Region(region::Answer::Issued(_) | region::Answer::TermStatus(_))) => {
+                ProtocolVersion::V8
+            }
+            _ => ProtocolVersion::OLDEST,
+        }
     }
 }
 

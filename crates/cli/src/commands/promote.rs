@@ -1,11 +1,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pagefold_recovery::Cluster;
-use pagefold_recovery::region::{Promoted, Word, promote};
+use pagefold_recovery::region::{FollowerWord, Promoted, Word, promote};
+use pagefold_recovery::{Cluster, Error};
 use serde_json::json;
 
-use super::follow::{block_on, pair_with};
+use super::follow::{block_on, other_region, pair_with, secret};
 use crate::options::admin;
 use crate::output::{self, Format};
 
@@ -17,6 +17,7 @@ const TO_FIND_SOURCE: Duration = Duration::from_secs(8);
 /// It fences the source for good and takes its last commits, so nothing is lost. If it can't reach the source it changes
 /// nothing, since that may still be taking writes. It is safe to run again, and needs the same tokens as `pagefold follow`.
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("unproven").args(["source_is_down", "follower_was_not_promoted"])))]
 pub struct Args {
     /// Do without the source's last commits, and say up to where each database is whole. Unless the source can be fenced, a
     /// running `pagefold follow` must attest that it has stopped
@@ -24,14 +25,15 @@ pub struct Args {
     source_is_down: bool,
     // Gains a promotion when nothing can show that the source has stopped. Off because a source that runs would fork the
     // history. Turn it on once you have stopped it yourself. See journal/two-histories.md.
-    /// Go on without that. This is your word that the source takes no writes. If it does, both regions have commits that the
-    /// other lacks
-    #[arg(long, requires = "source_is_down")]
+    /// Go on without that. This is your word that the source takes no writes, or on the source, that the follower stays
+    /// unpromoted. If it is wrong, both regions have commits that the other lacks
+    #[arg(long, requires = "unproven")]
     accept_two_histories: bool,
     /// Where the source is, if not where `pagefold follow` last found it
     #[arg(long, value_name = "URL")]
     from: Option<String>,
-    /// For a source that has been down or fenced: your word that its follower was not promoted, so that it takes writes again
+    /// For a source that has been down or fenced: your word that its follower was not promoted, so that it takes writes again.
+    /// The follower is told too
     #[arg(long, conflicts_with_all = ["source_is_down", "from", "json"])]
     follower_was_not_promoted: bool,
     /// The same, and the source has no follower from now on
@@ -49,7 +51,16 @@ pub fn run(
         let overview = cluster.overview().await?;
         let ties = overview.ties.clone();
         if follower_was_not_promoted || forget_follower {
-            cluster.resume(&overview, forget_follower).await?;
+            let word = match (forget_follower, accept_two_histories) {
+                (true, _) => FollowerWord::IsForgotten,
+                (false, true) => FollowerWord::StaysUnpromoted,
+                (false, false) => FollowerWord::WasNotPromoted,
+            };
+            let url = ties.follower.as_ref().map_or("", |it| &it.url);
+            let follower = other_region("FOLLOWER", url, TO_FIND_SOURCE).map(Cluster::new);
+            cluster
+                .resume(&overview, word, follower.map_err(|it| Error::Refused(it.to_string())), secret()?)
+                .await?;
             return output::print(match ties.follower.filter(|_| !forget_follower) {
                 Some(follower) => format!("This cluster takes writes, and is followed by {}.", follower.url),
                 None => "This cluster takes writes, and has no follower.".into(),

@@ -11,16 +11,16 @@ use std::time::Duration;
 
 use pagefold_client::Name;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_protocol::region::{Answer, Attestation, Change, Head, Overview, Peer, Promotion, Request};
+use pagefold_protocol::region::{Answer, Change, Head, Overview, Peer, Promotion, Request};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::census::{Key, Original, Subject};
 use super::stream::Stream;
-use super::touch::{LastTouch, Survivor, keep_in_touch};
+use super::touch::Hold;
 use super::{Pair, is_gone, unexpected};
-use crate::{Cluster, Error};
+use crate::Error;
 
 /// The pauses between two questions to a server and between two censuses. Each database adds a little to them.
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -78,6 +78,7 @@ type News = watch::Sender<Option<Head>>;
 
 struct Following {
     pair: Pair,
+    hold: Hold,
     /// The follower's identity.
     identity: u64,
     entries: RefCell<BTreeMap<Key, Entry>>,
@@ -97,11 +98,10 @@ struct Following {
 /// Makes an empty cluster a follower, or goes on with one, and shows the lag twice a second. The URLs are the source's and the
 /// follower's. It returns once the follower has been promoted and the source is fenced.
 ///
-/// `apart` is the source once more, on connections of its own.
+/// The caller [ends](Hold::end) the `hold`, however this has ended.
 pub async fn follow(
     pair: Pair,
-    apart: Cluster,
-    survivor: impl Survivor,
+    hold: Hold,
     [from, to]: [String; 2],
     show: impl FnMut(Lag),
 ) -> Result<(), Error> {
@@ -141,14 +141,16 @@ pub async fn follow(
         .await?;
     // Before the follower is said to have caught up. If this fails, the chores do it or say why not.
     _ = timeout(TO_COPY_ABSENCES, pair.copy_absences(source.identity)).await;
-    let last_touch = LastTouch::default();
-    let touch = keep_in_touch(apart.clone(), last_touch.clone(), survivor)
+    let _signs = hold
+        .begin(pair.follower.clone(), follower.identity)
+        .await
         .map_err(|error| Error::Refused(format!("cannot start a thread: {error}")))?;
     let (entries, listeners, watched, unsent, counted, outage) = Default::default();
     let (due_turns, blind_turns) = (Semaphore::new(DUE_TURNS), Semaphore::new(BLIND_TURNS));
     let identity = follower.identity;
     let this = Rc::new(Following {
         pair,
+        hold,
         identity,
         entries,
         listeners,
@@ -163,14 +165,14 @@ pub async fn follow(
         tokio::select! {
             promotion = this.until_promoted() => Ok(promotion),
             error = this.keep_counting(source.identity) => Err(error),
-            _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(), this.keep_attesting(&last_touch, source.date), this.keep_doing_chores(source.identity)) } => {
+            _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(source.date), this.keep_doing_chores(source.identity)) } => {
                 unreachable!("these never end")
             }
         }
     };
-    if LocalSet::new().run_until(work).await? == Promotion::Partial {
-        // With no farewell, the source takes this for silence.
-        drop(touch);
+    let promotion = LocalSet::new().run_until(work).await?;
+    this.hold.fall_silent();
+    if promotion == Promotion::Partial {
         this.pair.fence_when_it_answers(&follower).await;
     }
     Ok(())
@@ -370,7 +372,7 @@ impl Following {
             return Err(unexpected());
         };
         heads.into_iter().for_each(|head| self.tell(head.database, Some(head)));
-        if let Some(doubt) = doubt {
+        if let Some(doubt) = doubt.filter(|it| self.hold.may_reassure(server, *it)) {
             // Afresh, since the promotion may have been while that server was down.
             let Overview { identity, ties, .. } = self.pair.follower.overview().await?;
             if ties.followed().is_some() {
@@ -439,24 +441,16 @@ impl Following {
         }
     }
 
-    async fn keep_noting(&self) {
+    /// It has `begun` at that date of the source's.
+    async fn keep_noting(&self, begun: Timestamp) {
         loop {
             sleep(SHOW_EVERY).await;
             if let Some(lag) = self.lag() {
+                if lag.through >= begun {
+                    self.hold.note_all_informed();
+                }
                 // The census says so if the follower is down.
                 _ = self.pair.follower.ask(Request::NoteProgress(lag.through)).await;
-            }
-        }
-    }
-
-    /// Lets `promote` know whether the source has stopped by itself. It was `first_reached` at that date of its own.
-    async fn keep_attesting(&self, last_touch: &LastTouch, first_reached: Timestamp) {
-        loop {
-            sleep(SHOW_EVERY).await;
-            if let Some(silence) = last_touch.silence() {
-                let reached = self.counted.get().map_or(first_reached, |(date, _)| date);
-                // Without it a promotion asks for the operator's word.
-                _ = self.pair.follower.ask(Request::Attest(Attestation { reached, silence })).await;
             }
         }
     }

@@ -6,9 +6,11 @@
 
 mod arrange;
 mod census;
+mod farewell;
 mod follow;
 mod promote;
 mod remains;
+mod resume;
 mod shortfall;
 mod stream;
 mod touch;
@@ -21,10 +23,12 @@ use pagefold_protocol::admin::Listing;
 use pagefold_protocol::region::{Answer, Change, Overview, Request, Step, Ties};
 use tokio::sync::Semaphore;
 
+pub use self::farewell::{Farewell, Survivor};
 pub use self::follow::{Lag, follow};
 pub use self::promote::{Promoted, Word, promote};
 use self::remains::Remains;
-pub use self::touch::{Survivor, say_farewell};
+pub use self::resume::FollowerWord;
+pub use self::touch::Hold;
 use crate::{Cluster, Error, Progress};
 
 /// How many databases have their packs copied at a time.
@@ -76,28 +80,6 @@ impl Cluster {
     /// Who it is, and what it is to other regions.
     pub async fn overview(&self) -> Result<Overview, Error> {
         overview(self.ask(Request::Describe).await?)
-    }
-
-    /// Has a source take writes again on an operator's word that its follower was not promoted, and perhaps `forgets` that.
-    pub async fn resume(&self, seen: &Overview, forgets: bool) -> Result<(), Error> {
-        let change = if forgets { Change::ForgetFollower } else { Change::Resume };
-        let Overview { ties, server, .. } = self.change_from(seen, change).await?;
-        if ties.followed().is_some() {
-            return Err(Error::Refused("this cluster is the follower; run that on its source".into()));
-        } else if ties.is_fenced {
-            return Err(Error::Refused(
-                "the source stays fenced, since the follower has been promoted, or may be at any moment; run `pagefold \
-                 promote` there. If it will never be used, pass --forget-follower here"
-                    .into(),
-            ));
-        }
-        // The word is tied to a moment, so that it counts for nothing if it is read after a pause or a restart.
-        if let Some(follower) = ties.follower
-            && let Answer::Heads(_, Some(doubt)) = self.ask_server(&server, Request::Heads).await?
-        {
-            self.ask_server(&server, Request::Reassure(follower.identity, doubt)).await?;
-        }
-        Ok(())
     }
 
     /// Fails if another change has been made since the cluster was `seen`.

@@ -14,7 +14,8 @@ use pagefold_history::Checkpoint;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::{self, State};
-use pagefold_protocol::region::{Answer, Attested, Change, DOWN_AFTER, Overview, Promotion, Request, Step};
+use pagefold_protocol::region::terms::{Issued, Term};
+use pagefold_protocol::region::{Answer, Change, DOWN_AFTER, Overview, Promotion, Request, Step};
 use tokio::time::{sleep, timeout};
 
 use super::census::{Key, Original, Subject};
@@ -40,6 +41,14 @@ pub enum Word {
     MayGoOn,
 }
 
+/// Why the follower may be promoted.
+enum Ground {
+    /// The source is fenced, or the operator's word stands for that.
+    Settled(Promotion),
+    /// This term has been given up. That holds only for as long as it is the newest.
+    GivenUp(Term),
+}
+
 /// What a promotion has done.
 pub struct Promoted {
     /// Whether the source has no commit that the follower lacks.
@@ -61,10 +70,10 @@ pub async fn promote(pair: &Pair, word: Word) -> Result<Promoted, Error> {
     let own = pair.follower.overview().await?;
     let source =
         own.ties.source.ok_or_else(|| Error::Refused("this cluster follows no other".into()))?.identity;
-    let (promotion, is_reached) = match (own.ties.promotion, word) {
-        (Some(promotion), _) => (promotion, false),
+    let (ground, is_reached) = match (own.ties.promotion, word) {
+        (Some(promotion), _) => (Ground::Settled(promotion), false),
         (None, Word::None) => match pair.take_over(source, own.identity).await {
-            Ok(date) => (Promotion::Whole(date), true),
+            Ok(date) => (Ground::Settled(Promotion::Whole(date)), true),
             // Another run has overtaken this one, so the advice to lift the fence would be wrong.
             Err(_) if pair.follower.overview().await.is_ok_and(|it| it.ties.promotion.is_some()) => {
                 return Box::pin(promote(pair, word)).await;
@@ -80,7 +89,7 @@ pub async fn promote(pair: &Pair, word: Word) -> Result<Promoted, Error> {
     if own.ties.promotion.is_none() {
         pair.name_replacements().await?;
     }
-    let promotion = pair.follower.change(Change::Promote(promotion)).await?.ties.promotion;
+    let promotion = pair.decide(ground).await?.ties.promotion;
     pair.name_replacements().await?;
     let mut promoted = Promoted {
         is_whole: promotion != Some(Promotion::Partial),
@@ -92,7 +101,7 @@ pub async fn promote(pair: &Pair, word: Word) -> Result<Promoted, Error> {
     pair.open_all(&mut promoted, own.ties.promotion.is_none()).await?;
     if is_reached || own.ties.promotion.is_some() {
         match pair.fence_again(own.identity).await {
-            // A source of 0.1.0 keeps no seal while it has a server of an earlier release.
+            // Only a source that was told to forget this follower, and has been rejoined, lifts a sealed fence.
             Ok(false) if promoted.is_whole => {
                 return Err(Error::Refused(
                     "the follower is promoted, but the source's fence was lifted meanwhile, so that may have later commits. \
@@ -104,7 +113,7 @@ pub async fn promote(pair: &Pair, word: Word) -> Result<Promoted, Error> {
             Err(error) if is_reached && promoted.is_whole => {
                 promoted.problems.push(format!("the source may not be fenced any more: {error}"));
             }
-            Err(error) => _ = pair.do_without(error),
+            Err(error) => pair.do_without(&error),
         }
     }
     if promoted.is_fenced
@@ -157,53 +166,67 @@ impl Pair {
         timeout(DOWN_AFTER.mul_f64(1.1), look).await.unwrap_or(Err(why))
     }
 
-    async fn take_what_there_is(&self, source: u64, follower: u64, word: Word) -> Result<Promotion, Error> {
+    /// The one write that promotes the follower.
+    async fn decide(&self, ground: Ground) -> Result<Overview, Error> {
+        match ground {
+            Ground::Settled(promotion) => self.follower.change(Change::Promote(promotion)).await,
+            Ground::GivenUp(term) => match self.follower.ask(Request::PromoteAfter(term)).await {
+                Err(Error::Cluster(pagefold_client::Error::Invalid(why))) => {
+                    Err(Error::Refused(format!("nothing is promoted, since {why}; run this again")))
+                }
+                answer => overview(answer?),
+            },
+        }
+    }
+
+    async fn take_what_there_is(&self, source: u64, follower: u64, word: Word) -> Result<Ground, Error> {
         let fenced = match self.source.change(Change::Fence(follower)).await {
-            Ok(fenced) => Ok(fenced),
-            Err(error) => Err(self.go_on_unfenced(error, word).await?),
-        };
-        let drain = async {
-            match fenced {
-                Ok(fenced) => self.drain_for_good(&fenced).await.map(Promotion::Whole),
-                Err(partial) => self.drain(source, false).await.map(|()| partial),
+            Ok(fenced) => fenced,
+            Err(error) => {
+                let ground = self.go_on_unfenced(error, word).await?;
+                self.try_for_rest(self.drain(source, false)).await;
+                return Ok(ground);
             }
         };
-        match timeout(LAST_CHANCE, drain).await {
-            Ok(Ok(promotion)) => return Ok(promotion),
-            Ok(Err(error)) => (self.warn)(format!("the source may have more: {error}")),
-            Err(_) => {}
+        if let Some(date) = self.try_for_rest(self.drain_for_good(&fenced)).await {
+            return Ok(Ground::Settled(Promotion::Whole(date)));
         }
-        Ok(Promotion::Partial)
+        match self.seal(&fenced).await {
+            Ok(_) => Ok(Ground::Settled(Promotion::Partial)),
+            Err(error) => self.go_on_unfenced(error, word).await,
+        }
+    }
+
+    async fn try_for_rest<T>(&self, drain: impl Future<Output = Result<T, Error>>) -> Option<T> {
+        let outcome = timeout(LAST_CHANCE, drain).await.ok()?;
+        outcome.inspect_err(|error| (self.warn)(format!("the source may have more: {error}"))).ok()
     }
 
     /// For a source that could not be fenced. One that is cut off stops by itself only if a `follow` was running.
-    async fn go_on_unfenced(&self, why: Error, word: Word) -> Result<Promotion, Error> {
+    async fn go_on_unfenced(&self, why: Error, word: Word) -> Result<Ground, Error> {
         if word == Word::MayGoOn {
-            return Ok(self.do_without(why));
+            self.do_without(&why);
+            return Ok(Ground::Settled(Promotion::Partial));
         }
-        let mut last = self.attested().await;
+        let mut last = self.newest_term().await;
+        // A record that no running `follow` renews may be from a commit store that was put back.
         let watch = async {
             while let Ok(Some(before)) = last {
                 sleep(TO_ATTEST / 25).await;
-                last = self.attested().await;
-                if matches!(last, Ok(Some(now)) if now.lapses > before.lapses) {
-                    return true;
+                last = self.newest_term().await;
+                if matches!(last, Ok(Some(now)) if now.is_given_up(before.term) && now != before) {
+                    return Some(before.term);
                 }
             }
-            false
+            None
         };
-        if timeout(TO_ATTEST, watch).await.unwrap_or(false) {
-            return Ok(self.do_without(why));
+        if let Ok(Some(term)) = timeout(TO_ATTEST, watch).await {
+            self.do_without(&why);
+            return Ok(Ground::GivenUp(term));
         }
         let known = match last {
-            Ok(Some(Attested { noted, reached, .. })) => {
-                format!(
-                    "It last ran at {}, and last reached the source at {}",
-                    words::time(noted),
-                    words::time(reached)
-                )
-            }
-            Ok(None) => "The follower has no record that one has run".into(),
+            Ok(Some(Issued { noted, .. })) => format!("It last ran at {}", words::time(noted)),
+            Ok(None) => "The follower has no record of one. It keeps that only once `follow` and both clusters are of 0.3.0 or later".into(),
             Err(error) => format!("The follower cannot say when it last ran: {error}"),
         };
         Err(Error::Refused(format!(
@@ -213,9 +236,9 @@ impl Pair {
         )))
     }
 
-    async fn attested(&self) -> Result<Option<Attested>, Error> {
-        match self.follower.ask(Request::Attested).await? {
-            Answer::Attested(attested) => Ok(attested),
+    async fn newest_term(&self) -> Result<Option<Issued>, Error> {
+        match self.follower.ask(Request::NewestTerm(None)).await? {
+            Answer::Issued(newest) => Ok(newest),
             _ => Err(unexpected()),
         }
     }
@@ -224,6 +247,11 @@ impl Pair {
     async fn drain_for_good(&self, fenced: &Overview) -> Result<Timestamp, Error> {
         self.drain(fenced.identity, true).await?;
         self.copy_lost_names(fenced.identity).await?;
+        self.seal(fenced).await
+    }
+
+    /// Keeps an operator's word from lifting the fence, and returns the source's date.
+    async fn seal(&self, fenced: &Overview) -> Result<Timestamp, Error> {
         let sealed = overview(self.source.ask(Request::Seal(fenced.ties.serial)).await?)?;
         let has_held = (sealed.identity, &sealed.ties) == (fenced.identity, &fenced.ties);
         self.drained_at.set(has_held.then_some(fenced.ties.serial));
@@ -241,9 +269,8 @@ impl Pair {
         Ok(self.source.change(Change::Fence(follower)).await?.ties.serial == held)
     }
 
-    fn do_without(&self, error: Error) -> Promotion {
+    fn do_without(&self, error: &Error) {
         (self.warn)(format!("the source is not fenced: {error}"));
-        Promotion::Partial
     }
 
     /// Brings every copy up to its original.

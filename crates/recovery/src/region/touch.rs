@@ -1,159 +1,318 @@
-//! Showing each server of a source that `follow` still reaches it.
+//! Holding a [term](pagefold_protocol::region::terms), and showing each server of the source that `follow` still reaches it.
 //!
 //! A source takes no writes once this has fallen silent without a farewell. So it has a thread and connections
 //! of its own, which no slow link, no follower that is down and no unread output can hold up.
 
-use std::cell::Cell;
-use std::collections::{HashMap, HashSet};
-use std::rc::Rc;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
 
-use futures::future::join_all;
-use pagefold_client::{Admin, Touch};
-use pagefold_protocol::region::{DOWN_AFTER, Pledge};
+use pagefold_client::{Error as ClientError, Touch};
+use pagefold_protocol::region::terms::{Holder, Sign, TermStatus, in_force};
+use pagefold_protocol::region::{Answer, Doubt, Pledge, Request};
 use tokio::runtime::Builder;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::farewell::{Farewell, Survivor};
 use crate::Cluster;
 
-const EVERY: Duration = Duration::from_millis(200);
+pub(super) const EVERY: Duration = Duration::from_millis(200);
+const REPORT_EVERY: Duration = Duration::from_millis(500);
 /// Each takes a thread while it is asked.
 const MOST_SERVERS: usize = 4096;
 const LIST_EVERY: Duration = Duration::from_secs(10);
 /// A server that has failed for so long is left until it is listed again.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+/// If the follower has issued no term for so long, the source gets pledges.
+const TO_GET_TERM: Duration = Duration::from_secs(1);
+/// How long `follow` puts off its first line for a term.
+const TO_BIND: Duration = Duration::from_secs(4);
 
-/// Whoever will [say farewell](say_farewell) for a `follow` once that has ended.
-pub trait Survivor: Send + 'static {
-    /// That of its pledges.
-    fn secret(&self) -> [u8; 16];
+/// One `follow`'s hold on its source.
+#[derive(Clone)]
+pub struct Hold(Arc<Shared>);
 
-    /// Takes note of a server that is about to be given one.
-    fn add(&mut self, server: &str);
-}
-
-/// What `follow` can say of the source's servers.
-#[derive(Clone, Default)]
-pub struct LastTouch(Arc<Mutex<Signs>>);
-
-#[derive(Default)]
-struct Signs {
-    /// When any of them last took one.
-    taken: Option<Instant>,
-    /// Those that may go on though they hear no more: they have been told farewell, or are of 0.1.0.
-    unpledged: HashSet<String>,
-}
-
-impl LastTouch {
-    /// For how long all have been missing it, if all have to stop for that.
-    pub fn silence(&self) -> Option<Duration> {
-        let signs = self.signs();
-        signs.taken.filter(|_| signs.unpledged.is_empty()).map(|it| it.elapsed())
-    }
-
-    fn signs(&self) -> MutexGuard<'_, Signs> {
-        self.0.lock().expect("nothing panics under it")
-    }
-
-    fn note(&self, server: &str, is_pledged: bool) {
-        let mut signs = self.signs();
-        signs.taken = Some(Instant::now());
-        _ = if is_pledged { signs.unpledged.remove(server) } else { signs.unpledged.insert(server.into()) };
-    }
-}
-
-/// Goes on until the result is dropped.
-pub fn keep_in_touch(
+struct Shared {
     source: Cluster,
-    last: LastTouch,
-    survivor: impl Survivor,
-) -> io::Result<oneshot::Sender<()>> {
-    let (runtime, (keep, dropped)) = (
-        Builder::new_current_thread().enable_time().max_blocking_threads(MOST_SERVERS).build()?,
-        oneshot::channel(),
-    );
-    thread::Builder::new().spawn(move || {
-        let tasks = LocalSet::new();
-        tasks.spawn_local(with_all(source, last, survivor));
-        _ = tasks.block_on(&runtime, dropped);
-        runtime.shutdown_background();
-    })?;
-    Ok(keep)
+    began: Instant,
+    state: Mutex<State>,
+    wants_term: Notify,
 }
 
-async fn with_all(source: Cluster, last: LastTouch, mut survivor: impl Survivor) {
-    let (mut tasks, mut pledges) = (HashMap::<String, JoinHandle<()>>::new(), HashMap::new());
-    loop {
-        let servers = source.call(|admin| admin.servers()).await;
-        tasks.retain(|_, task| !task.is_finished());
-        if let Ok(servers) = &servers {
-            last.signs().unpledged.retain(|it| servers.contains(it) || tasks.contains_key(it));
-        }
-        for server in servers.into_iter().flatten() {
-            let pledge = pledges.entry(server.clone()).or_insert_with(|| {
-                survivor.add(&server);
-                Rc::new(Cell::new(Pledge { secret: survivor.secret(), serial: 0 }))
-            });
-            tasks.entry(server.clone()).or_insert_with(|| {
-                spawn_local(with_one(source.clone(), server, last.clone(), pledge.clone()))
-            });
-        }
-        sleep(LIST_EVERY).await;
+struct State {
+    holder: Holder,
+    survivor: Box<dyn Survivor>,
+    /// What the survivor has been told.
+    farewell: Farewell,
+    /// What a new term must be above.
+    above: u64,
+    wanted_since: Option<Instant>,
+    /// The servers from before this began that may not know of the follower, and so would never stop.
+    uninformed: Option<BTreeSet<String>>,
+    /// The runs of the servers that stop without the signs of some `follow`.
+    bound: HashMap<String, u64>,
+    /// The servers that have taken a pledge last.
+    pledged: BTreeSet<String>,
+    has_ended: bool,
+}
+
+impl Hold {
+    /// Its secret is that of its terms and its pledges.
+    pub fn new(source: Cluster, survivor: impl Survivor, secret: [u8; 16]) -> Self {
+        let state = State {
+            holder: Holder::default(),
+            survivor: Box::new(survivor),
+            farewell: Farewell { secret, ..Farewell::default() },
+            above: 0,
+            wanted_since: None,
+            uninformed: None,
+            bound: HashMap::new(),
+            pledged: BTreeSet::new(),
+            has_ended: false,
+        };
+        Self(Arc::new(Shared {
+            source,
+            began: Instant::now(),
+            state: state.into(),
+            wants_term: Notify::new(),
+        }))
     }
-}
 
-async fn with_one(source: Cluster, server: String, last: LastTouch, pledge: Rc<Cell<Pledge>>) {
-    let (mut answered, touch) = (Instant::now(), SharedTouch::new(&source, &server));
-    while answered.elapsed() < GIVE_UP_AFTER {
-        let given = pledge.get();
-        match touch.call(move |admin, touch| admin.keep_in_touch(touch, given)).await {
-            Ok(Some(is_pledged)) => {
-                answered = Instant::now();
-                last.note(&server, is_pledged);
+    /// Ends the signs, and lets the source go on without them. It fails if that may now stop.
+    pub async fn end(&self) -> Result<(), crate::Error> {
+        let (farewell, is_given_up) = self.change(|state, now| {
+            state.has_ended = true;
+            state.holder.leave(now);
+            (state.farewell.clone(), state.holder.report().is_some())
+        });
+        if !is_given_up && farewell.say(&self.0.source).await {
+            return Ok(());
+        }
+        Err(crate::Error::Refused(
+            "the source could not be told that this has ended, and so takes no writes from 10 s after it last heard it. Start \
+             `pagefold follow` again, or run `pagefold promote --follower-was-not-promoted` on the source"
+                .into(),
+        ))
+    }
+
+    /// Ends the signs with no farewell, since the follower has been promoted.
+    pub(super) fn fall_silent(&self) {
+        self.change(|state, _| {
+            (state.has_ended, state.holder) = (true, Holder::default());
+            state.farewell.pledged.clear();
+            state.farewell.term = None;
+            state.survivor.expect(&state.farewell);
+        });
+    }
+
+    /// Takes note that the owner of every database has been reached.
+    pub(super) fn note_all_informed(&self) {
+        self.state().uninformed = Some(BTreeSet::new());
+    }
+
+    /// Whether a server may be told that the follower was not promoted. One whose store has lost its term must first get another.
+    pub(super) fn may_reassure(&self, server: &str, doubt: Doubt) -> bool {
+        let state = self.state();
+        state.bound.get(server) == Some(&doubt.run) || state.pledged.contains(server)
+    }
+
+    /// Goes on until the result is dropped. It returns once the source stops without this, or after a while if this stands by.
+    pub(super) async fn begin(&self, follower: Cluster, identity: u64) -> io::Result<oneshot::Sender<()>> {
+        let runtime =
+            Builder::new_current_thread().enable_time().max_blocking_threads(MOST_SERVERS).build()?;
+        let (this, (keep, dropped)) = (self.clone(), oneshot::channel());
+        thread::Builder::new().spawn(move || {
+            let tasks = LocalSet::new();
+            tasks.spawn_local(this.clone().keep_taking_terms(follower.clone()));
+            tasks.spawn_local(this.clone().keep_reporting(follower));
+            tasks.spawn_local(this.keep_listing(identity));
+            _ = tasks.block_on(&runtime, dropped);
+            runtime.shutdown_background();
+        })?;
+        let has_bound =
+            || self.change(|state, _| state.holder.has_bound_source() || !state.pledged.is_empty());
+        let bind = async {
+            while !has_bound() {
+                sleep(EVERY / 10).await;
             }
-            Ok(None) => {}
-            // The end of a token must not stop the source. From here on nothing is attested, so it may go on.
-            Err(_) => {
-                last.note(&server, false);
-                pledge.set(Pledge { serial: given.serial + 1, ..given });
-                _ = touch.call(move |admin, touch| admin.say_farewell(touch, given)).await;
+        };
+        _ = timeout(TO_BIND, bind).await;
+        Ok(keep)
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().expect("nothing panics under it")
+    }
+
+    /// The survivor hears of a change before anyone else can: of a term before it is signed, and before it is given up.
+    fn change<T>(&self, change: impl FnOnce(&mut State, u64) -> T) -> T {
+        let state = &mut *self.state();
+        let outcome = change(state, self.0.began.elapsed().as_micros() as u64);
+        if state.farewell.term != state.holder.farewell() {
+            state.farewell.term = state.holder.farewell();
+            state.survivor.expect(&state.farewell);
+        }
+        outcome
+    }
+
+    async fn keep_taking_terms(self, follower: Cluster) {
+        loop {
+            self.0.wants_term.notified().await;
+            let Some(request) = self.change(|state, _| {
+                state
+                    .wanted_since
+                    .map(|_| Request::TakeTerm { above: state.above, holder: state.farewell.secret })
+            }) else {
+                continue;
+            };
+            if let Ok(Answer::Issued(Some(issued))) = follower.ask(request).await {
+                self.change(|state, _| {
+                    state.wanted_since = None;
+                    if !state.has_ended {
+                        state.holder.take(issued.term);
+                    }
+                });
             }
         }
-        sleep(EVERY).await;
     }
-}
 
-/// Tells servers that a `follow` has ended for good, so that they go on without it. It tries for as long as that can count.
-pub async fn say_farewell(source: &Cluster, secret: [u8; 16], servers: &[String]) {
-    let (pledge, began) = (Pledge { secret, serial: u64::MAX }, Instant::now());
-    let tell = async |server: &String| {
-        let touch = SharedTouch::new(source, server);
-        while began.elapsed() < DOWN_AFTER
-            && !matches!(touch.call(move |admin, touch| admin.say_farewell(touch, pledge)).await, Ok(true))
-        {
-            sleep(EVERY).await;
+    /// Lets `promote` know whether the source has stopped by itself.
+    async fn keep_reporting(self, follower: Cluster) {
+        loop {
+            sleep(REPORT_EVERY).await;
+            let report = self.change(|state, now| {
+                if state.uninformed.as_ref().is_some_and(BTreeSet::is_empty) {
+                    state.holder.give_up_if_due(now);
+                }
+                state.holder.report()
+            });
+            if let Some(report) = report
+                && let Ok(Answer::Issued(newest)) = follower.ask(Request::NewestTerm(Some(report))).await
+            {
+                self.change(|state, now| {
+                    state.holder.hear_follower(report.term, newest.map(|it| it.term), now)
+                });
+            }
         }
-    };
-    join_all(servers.iter().map(tell)).await;
-}
-
-/// One server's connections, for calls that block.
-struct SharedTouch<'a>(&'a Cluster, Arc<Mutex<Touch>>);
-
-impl<'a> SharedTouch<'a> {
-    fn new(source: &'a Cluster, server: &str) -> Self {
-        Self(source, Arc::new(Mutex::new(Touch::new(server.into()))))
     }
 
-    async fn call<T: Send + 'static>(
+    async fn keep_listing(self, follower: u64) {
+        let mut tasks = HashMap::<String, JoinHandle<()>>::new();
+        loop {
+            let Ok(servers) = self.0.source.call(|admin| admin.servers()).await else {
+                sleep(EVERY).await;
+                continue;
+            };
+            tasks.retain(|_, task| !task.is_finished());
+            for server in &servers {
+                let sign = || spawn_local(self.clone().keep_signing(server.clone(), follower));
+                tasks.entry(server.clone()).or_insert_with(sign);
+            }
+            self.change(|state, _| {
+                state.uninformed.get_or_insert_with(|| servers.iter().cloned().collect());
+                state.farewell.servers = tasks.keys().cloned().collect();
+                state.survivor.expect(&state.farewell);
+            });
+            sleep(LIST_EVERY).await;
+        }
+    }
+
+    async fn keep_signing(self, server: String, follower: u64) {
+        let (touch, mut answered) = (Arc::new(Touch::new(server.clone())), Instant::now());
+        let (mut after, mut serial) = (None, 0);
+        let ask = async |request| self.0.source.touch(&touch, request).await;
+        while answered.elapsed() < FORGET_AFTER && !self.state().has_ended {
+            let (term, secret) = self.change(|state, _| (state.holder.term(), state.farewell.secret));
+            let (mut answer, pledge) =
+                (ask(Request::Sign(Sign { follower, term, after })).await, Pledge { secret, serial });
+            let (needs_pledge, mut is_settled) = match answer {
+                Ok(Some(Answer::TermStatus(status))) => {
+                    // Only a moment that the holder has counted may be named.
+                    let needs_pledge = self.hear(&server, &status);
+                    after = Some(status.moment);
+                    (needs_pledge, self.change(|state, _| state.is_settled()))
+                }
+                Err(ClientError::Invalid(_)) => (true, true),
+                _ => (false, true),
+            };
+            if needs_pledge && self.expect_pledge(&server) {
+                answer = ask(Request::Pledge(pledge)).await;
+                if let Ok(Some(_)) = answer {
+                    self.state().pledged.insert(server.clone());
+                }
+                is_settled = true;
+            }
+            match answer {
+                Ok(Some(_)) => answered = Instant::now(),
+                // The end of a token must not stop the source.
+                Err(ClientError::Denied(_)) => {
+                    serial += 1;
+                    let left = self.change(|state, now| {
+                        state.holder.leave(now);
+                        state.holder.farewell()
+                    });
+                    _ = ask(Request::Farewell(pledge)).await;
+                    if let Some(term) = left {
+                        _ = ask(Request::EndTerm(term)).await;
+                    }
+                }
+                Ok(None) | Err(_) => {}
+            }
+            sleep(if is_settled { EVERY } else { EVERY / 4 }).await;
+        }
+    }
+
+    /// Says whether the server needs a pledge, for want of a term.
+    fn hear(&self, server: &str, status: &TermStatus) -> bool {
+        self.change(|state, now| {
+            state.above = state.above.max(status.number());
+            if state.holder.hear(status, now) {
+                state.wanted_since.get_or_insert_with(Instant::now);
+                self.0.wants_term.notify_one();
+            } else if status.is_heard {
+                state.wanted_since = None;
+            }
+            if status.is_paired {
+                state.uninformed.as_mut().map(|it| it.remove(server));
+            }
+            state.bound.remove(server);
+            if in_force(status.tenure).is_some() {
+                state.bound.insert(server.into(), status.moment.run);
+                state.pledged.remove(server);
+                return false;
+            }
+            !status.takes_terms || state.wanted_since.is_some_and(|it| it.elapsed() > TO_GET_TERM)
+        })
+    }
+
+    /// Says whether a server may be given a pledge, which the survivor then knows of.
+    fn expect_pledge(&self, server: &str) -> bool {
+        let state = &mut *self.state();
+        if !state.has_ended && state.farewell.pledged.insert(server.into()) {
+            state.survivor.expect(&state.farewell);
+        }
+        !state.has_ended
+    }
+}
+
+impl State {
+    /// False while a term is on its way. Until the source has stored that, a promotion would need the operator's word.
+    fn is_settled(&self) -> bool {
+        self.holder.has_bound_source() || self.holder.term().is_none() && self.wanted_since.is_none()
+    }
+}
+
+impl Cluster {
+    /// As [`Admin::touch`](pagefold_client::Admin::touch).
+    pub(super) async fn touch(
         &self,
-        call: impl FnOnce(&Admin, &mut Touch) -> Result<T, pagefold_client::Error> + Send + 'static,
-    ) -> Result<T, pagefold_client::Error> {
-        let touch = self.1.clone();
-        self.0.call(move |admin| call(admin, &mut touch.lock().expect("the client does not panic"))).await
+        touch: &Arc<Touch>,
+        request: Request,
+    ) -> Result<Option<Answer>, ClientError> {
+        let touch = touch.clone();
+        self.call(move |admin| admin.touch(&touch, request)).await
     }
 }

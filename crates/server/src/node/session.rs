@@ -11,9 +11,7 @@ use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::admin::{self, Cluster, Manage};
 use pagefold_protocol::frame::{self, Frame};
 use pagefold_protocol::identity::{Comparison, OwnerId, ProcessId};
-use pagefold_protocol::{
-    Answer, Change, Handle, ProtocolVersion, Refusal, Request, Response, region, transaction,
-};
+use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, Response, transaction};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -395,23 +393,22 @@ impl ClientSession {
     }
 
     fn answer(&mut self, request: Cluster, counting: Counting, length: usize, mut reply: Reply) {
-        // Its secret has come with an admin's token, which may have ended since.
-        if let Cluster::Region(region::Request::Farewell(pledge)) = request {
-            self.node.region.hear_farewell(pledge);
-            return reply.answer(admin::Answer::Region(region::Answer::Done));
+        if let Cluster::Region(request) = &request
+            && let Some(answer) = self.node.region.take_farewell(request, self.node.run.number())
+        {
+            return reply.answer(admin::Answer::Region(answer));
         }
         let (profile, sought) = Profile::of_cluster(&request);
         if let Err(refusal) = self.admit(None, None, profile, length, &mut reply) {
             return reply.refuse(refusal);
         }
-        if let Cluster::Region(sign @ (region::Request::KeepInTouch | region::Request::Pledge(_))) = &request
+        if let Cluster::Region(request) = &request
             && let Ok(Requester { grant, .. }) = self.authorization.requester()
             && grant.databases.is_everything()
             && grant.access == Access::Admin
+            && let Some(answer) = self.node.region.take_sign(request, self.id, self.node.run.number())
         {
-            let pledge = if let region::Request::Pledge(pledge) = sign { Some(*pledge) } else { None };
-            self.node.region.hear_follow(self.id, pledge);
-            return reply.answer(admin::Answer::Region(region::Answer::Done));
+            return reply.answer(admin::Answer::Region(answer));
         }
         let line = match sought {
             Some(Sought::Name(name)) => (Kind::Finding, Some(self.node.likely_group(name))),
@@ -484,7 +481,6 @@ impl ClientSession {
     /// Tells the owners that it has gone. A client can have thousands of writers with each, so what takes more than a
     /// moment is left to a task, in its tenant's time.
     fn leave_owners(&mut self) {
-        self.node.region.hang_up(self.id);
         self.admission_queue.withdraw(|caller| caller.peer == self.id);
         std::mem::take(&mut *self.relayed.lock()).values().for_each(|client| client.close());
         let (peer, throttle, began) = (self.id, self.authorization.tenant.throttle.clone(), Instant::now());

@@ -4,7 +4,8 @@
 //! the commit store. Those that are sure keep raising a *pulse* there. So one that restarts among them becomes sure too, with no
 //! word from the follower. When all have been stopped, paused or without their store, none is sure and the pulse stands still.
 //!
-//! So it does when `follow` has [fallen silent](super::tether) for all of them. A server that alone misses it lives on the pulse.
+//! So it does when the holder of the [term](pagefold_protocol::region::terms) in force has fallen silent for all of them. A server that alone
+//! misses it lives on the pulse.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -12,23 +13,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_protocol::Refusal;
-use pagefold_protocol::region::{DOWN_AFTER, Pledge};
+use pagefold_protocol::region::terms::{GOOD_FOR, Look, Pulse, SILENT_AFTER, in_force};
 use tokio::time::sleep;
 
 use super::tether::{State, Tether};
 use super::{Record, Region, key};
-use crate::access::caller::PeerId;
 use crate::commit_store::groups::Group;
 use crate::commit_store::keys::Key;
 
-/// A server stays sure for this long after it last reached the commit store, in microseconds.
-const SURE_FOR: u64 = DOWN_AFTER.as_micros() as u64;
-/// One that has missed `follow` for this long raises the pulse no more.
-const SILENT_AFTER: u64 = SURE_FOR / 4;
 const PULSE_EVERY: Duration = Duration::from_millis(400);
 const LISTEN_EVERY: Duration = Duration::from_millis(150);
-/// One rise may be a write that was on its way when everything was paused.
-const RISES: u64 = 2;
 const FOR_EVER: u64 = u64::MAX;
 
 /// Times are microseconds of uptime.
@@ -50,8 +44,8 @@ impl Guard {
     }
 
     /// A connection counts as that of a running `follow` if it has been heard since.
-    fn lately(&self) -> u64 {
-        self.now().saturating_sub(SURE_FOR - SILENT_AFTER)
+    pub(super) fn lately(&self) -> u64 {
+        self.now().saturating_sub(GOOD_FOR - SILENT_AFTER)
     }
 
     pub fn is_sure(&self) -> bool {
@@ -59,15 +53,19 @@ impl Guard {
         until == FOR_EVER || self.now() < until
     }
 
+    pub(super) fn is_sure_at(&self, time: u64) -> bool {
+        time < self.sure_until.load(SeqCst)
+    }
+
     /// For a server that is not sure: whether `pagefold follow` would have reassured it by now, after an ordinary restart.
     pub fn has_lasting_doubt(&self) -> bool {
         let now = self.now();
-        now.saturating_sub(self.asked_since.fetch_min(now, SeqCst)) > SURE_FOR / 2
+        now.saturating_sub(self.asked_since.fetch_min(now, SeqCst)) > GOOD_FOR / 2
     }
 
     /// For a server that has just learned of a follower, and may know of a moment at which there was none.
     pub fn raise(&self, was_alone: Option<u64>) {
-        self.sure_until.store(was_alone.map_or(0, |since| since + SURE_FOR), SeqCst);
+        self.sure_until.store(was_alone.map_or(0, |since| since + GOOD_FOR), SeqCst);
     }
 
     pub fn take_down(&self) {
@@ -78,40 +76,24 @@ impl Guard {
     /// Takes note that the source had not been replaced at some moment since `since`.
     pub fn reassure(&self, since: u64) {
         self.asked_since.store(FOR_EVER, SeqCst);
-        self.sure_until.fetch_max(since.min(self.now()) + SURE_FOR, SeqCst);
+        self.sure_until.fetch_max(since.min(self.now()) + GOOD_FOR, SeqCst);
     }
 }
 
-/// For each group, a pulse that a server in doubt has seen, and a time before it did.
-type Pulses = HashMap<u16, (u64, u64)>;
-
-/// Says that some server expects to hear `follow`.
+/// Says that some server expects a pledge.
 fn followed(group: &Group) -> Key<'_, ()> {
     Key::new(&group.records, "region-followed".into())
 }
 
 impl Region {
-    /// Takes note that `pagefold follow` is on a connection.
-    pub fn hear_follow(&self, peer: PeerId, pledge: Option<Pledge>) {
-        if self.ties.lock().follower.is_some() {
-            self.guard.tether.hear(peer, pledge, self.guard.now(), self.guard.lately());
-        }
-    }
-
-    /// Takes note that it has ended, or has lost its token.
-    pub fn hear_farewell(&self, pledge: Pledge) {
-        self.guard.tether.hear_farewell(pledge, self.guard.lately());
-    }
-
-    /// Takes note that a connection has ended, or has lost its token.
-    pub fn hang_up(&self, peer: PeerId) {
-        self.guard.tether.hang_up(peer, self.guard.lately());
-    }
-
-    /// Follows the ties and keeps the pulse, until it is cancelled. Without another region it reads each group once.
+    /// Follows the ties and the terms, and keeps the pulse, until it is cancelled. Without another region it reads each group once.
     pub async fn keep_watching(&self, home: &Group) {
+        tokio::join!(self.keep_looking(home), self.keep_storing_terms());
+    }
+
+    async fn keep_looking(&self, home: &Group) {
         join_all(self.groups.all().iter().map(|group| self.read(group))).await;
-        let mut pulses = Pulses::new();
+        let mut pulses = HashMap::new();
         for round in 0.. {
             self.pins.end_old();
             let ties = self.ties();
@@ -119,16 +101,27 @@ impl Region {
                 self.pins.end_all();
                 self.has_changed.notified().await;
             }
-            if !self.look(home, home.number, &mut pulses).await || !self.guard.is_sure() {
+            if self.look(home, home.number, &mut pulses).await.is_err() || !self.guard.is_sure() {
                 let groups = self.groups.all();
-                self.look(&groups[round % groups.len()], home.number, &mut pulses).await;
+                _ = self.look(&groups[round % groups.len()], home.number, &mut pulses).await;
             }
             sleep(if self.guard.is_sure() { PULSE_EVERY } else { LISTEN_EVERY }).await;
         }
     }
 
-    /// When this server last heard `follow`, or `now` if none is expected. One that has not met it goes by its peers' word on that.
-    async fn last_touch(&self, group: &Group, is_home: bool, now: u64) -> Result<u64, Refusal> {
+    /// Takes a word that the follower was not promoted after a moment. It counts for no more than the term in force allows.
+    pub(super) async fn reassure(&self, home: &Group, since: u64) -> Result<(), Refusal> {
+        let asked = self.guard.now();
+        self.read(home).await?;
+        let vouched = self.terms.lock().known.vouched(asked);
+        if vouched > 0 {
+            self.guard.reassure(since.min(vouched));
+        }
+        Ok(())
+    }
+
+    /// When this server last heard a pledge, or `now` if none is expected. One that has had none goes by its peers' word on that.
+    async fn last_pledge(&self, group: &Group, is_home: bool, now: u64) -> Result<u64, Refusal> {
         let key = followed(group);
         let is_expected = match key.get().await {
             Err(Refusal::Damaged(_)) => key.set(None).await.map(|()| false)?,
@@ -154,42 +147,55 @@ impl Region {
     }
 
     /// On an operator's word.
-    pub(super) async fn expect_no_follow(&self) {
+    pub(super) async fn expect_no_pledge(&self) {
         self.guard.tether.release();
         join_all(self.groups.all().into_iter().map(|group| async move { followed(&group).set(None).await }))
             .await;
     }
 
-    /// Says whether the group has answered.
-    async fn look(&self, group: &Group, home: u16, pulses: &mut Pulses) -> bool {
+    /// The latest moment at which this server knows that it could go on. It has `asked` a group for its record at the other.
+    async fn vouched(&self, group: &Group, is_home: bool, asked: u64) -> Result<u64, Refusal> {
+        let known = self.terms.lock().known.clone();
+        if in_force(known.newest()).is_none() {
+            return self.last_pledge(group, is_home, asked).await;
+        }
+        // A term takes the place of all pledges.
+        if self.guard.tether.state() == State::Ended {
+            self.last_pledge(group, is_home, asked).await?;
+        }
+        Ok(known.vouched(asked))
+    }
+
+    async fn look(&self, group: &Group, home: u16, pulses: &mut HashMap<u16, Pulse>) -> Result<(), Refusal> {
         let asked = self.guard.now();
-        let Ok(stored) = self.read(group).await else { return false };
-        let (ties, old) = (self.ties(), stored.clone().unwrap_or_default());
-        let (last, seen) = *pulses.entry(group.number).or_insert((old.pulse, asked));
-        let Ok(heard) = self.last_touch(group, group.number == home, asked).await else { return false };
-        let (was_sure, is_in_touch) = (self.guard.is_sure(), asked < heard + SILENT_AFTER);
-        if was_sure && is_in_touch {
-            self.guard.reassure(heard);
-            // Unless another has just done so. A group that was added later gets the ties this way.
-            let is_due = ties.follower.is_some() && old.pulse == last || old.ties != ties;
-            let new = Record { ties, pulse: old.pulse + 1, closed: old.closed };
-            let is_raised = is_due && key(group).swap(stored.as_ref(), Some(&new)).await == Ok(true);
-            pulses.insert(group.number, (old.pulse + u64::from(is_raised), asked));
-        } else if old.pulse >= last + RISES || asked > seen + SURE_FOR / 2 && old.pulse == last {
-            if old.pulse > last {
-                // Whoever raised it may have been missing `follow` already.
-                self.guard.reassure(if is_in_touch { seen } else { seen.saturating_sub(SILENT_AFTER) });
+        let stored = self.read(group).await?;
+        let old = stored.clone().unwrap_or_default();
+        let read = Pulse::new(old.pulse, asked);
+        let pulse = pulses.entry(group.number).or_insert(read);
+        let vouched = self.vouched(group, group.number == home, asked).await?;
+        let (was_sure, is_raised_already) = (self.guard.is_sure(), pulse.has_changed_to(old.pulse));
+        match pulse.look(read, vouched, was_sure, self.guard.now()) {
+            Look::Raise(since) => {
+                self.guard.reassure(since);
+                // A group that was added later gets the ties and the term this way.
+                let new = Record { pulse: old.pulse + 1, ..self.renewed(&old) };
+                let is_due = new.ties.follower.is_some() && !is_raised_already
+                    || (&old.ties, old.tenure) != (&new.ties, new.tenure);
+                if is_due && key(group).swap(stored.as_ref(), Some(&new)).await == Ok(true) {
+                    pulse.raise();
+                }
+            }
+            Look::Borrow(since) => {
+                self.guard.reassure(since);
                 // That doubt was everyone's, and one server has been given the word that ends it.
-                if !was_sure
-                    && !is_in_touch
-                    && self.guard.is_sure()
-                    && self.guard.tether.state() != State::Unheard
-                {
+                let has_missed_pledge =
+                    matches!(self.guard.tether.state(), State::Heard(_)) && asked >= vouched + SILENT_AFTER;
+                if !was_sure && has_missed_pledge && self.guard.is_sure() {
                     self.guard.tether.release();
                 }
             }
-            pulses.insert(group.number, (old.pulse, asked));
+            Look::Wait => {}
         }
-        true
+        Ok(())
     }
 }

@@ -4,11 +4,12 @@
 //! cluster is a follower or is fenced, that owner is read-only for good. When the ties change, it stops and the next reads them again.
 
 mod access;
-mod attested;
 mod copies;
 mod guard;
+mod issuer;
 mod recovered;
 mod requests;
+mod signs;
 mod source;
 mod tether;
 mod ties;
@@ -22,6 +23,8 @@ use futures::future::join_all;
 use pagefold_format::Timestamp;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::NodeStatus;
+use pagefold_protocol::recovery::if_sent;
+use pagefold_protocol::region::terms::{Tenure, Term};
 use pagefold_protocol::region::{Change, Ties};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -34,6 +37,7 @@ use self::guard::Guard;
 pub use self::recovered::StoredTies;
 pub use self::recovered::{KeptTies, unless_ties_are_lost};
 pub use self::requests::RegionRequests;
+use self::signs::TermProgress;
 use self::source::Pins;
 pub use self::source::Source;
 use crate::commit_store::groups::{Group, Groups};
@@ -49,6 +53,19 @@ pub struct Record {
     /// The follower may have been told that the group's databases get no commit with this time or an earlier one.
     /// It had not been promoted by then.
     closed: Timestamp,
+    /// A source's newest term. It is here so that a pulse is raised only under the term that was read with it.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "if_sent")]
+    tenure: Option<Tenure>,
+}
+
+/// What a change of the ties depends on.
+#[derive(Clone, Copy)]
+enum Condition {
+    Nothing,
+    /// The ties still have this serial.
+    Serial(u64),
+    /// In a follower, this is the newest term and has been given up.
+    GivenUp(Term),
 }
 
 fn key(group: &Group) -> Key<'_, Record> {
@@ -82,6 +99,8 @@ pub struct Region {
     /// The serial of a fence, and the date at which this server was first asked for last commits under it.
     drained: Mutex<(u64, Timestamp)>,
     guard: Arc<Guard>,
+    terms: Mutex<TermProgress>,
+    has_term_to_store: Notify,
     pins: Pins,
 }
 
@@ -98,6 +117,8 @@ impl Region {
             was_alone,
             closed,
             drained,
+            terms: Mutex::default(),
+            has_term_to_store: Notify::new(),
             pins,
         }
     }
@@ -112,12 +133,26 @@ impl Region {
         ties.follower.filter(|_| !ties.is_fenced).map(|it| it.url)
     }
 
-    /// Reads a group's record, and learns from it.
+    /// Reads a group's record, and learns from it. In a source, one that has none yet goes by the first group's term.
     pub async fn read(&self, group: &Group) -> Result<Option<Record>, Refusal> {
+        let record = self.read_one(group).await?;
+        if record.is_none() && group.number != 0 && self.ties.lock().follower.is_some() {
+            self.read_one(&self.groups.first()).await?;
+        }
+        Ok(record)
+    }
+
+    /// A record with all that this server knows.
+    fn renewed(&self, old: &Record) -> Record {
+        Record { ties: self.ties(), pulse: old.pulse, closed: old.closed, tenure: self.tenure() }
+    }
+
+    async fn read_one(&self, group: &Group) -> Result<Option<Record>, Refusal> {
         let asked = self.guard.now();
         let record = key(group).get().await?;
         if let Some(record) = &record {
             self.closed.lock().insert(group.number, record.closed);
+            self.learn_stored_term(record.tenure);
             self.learn(&record.ties, self.alone_before(&record.ties).await);
         }
         if group.number == 0 && self.ties.lock().follower.is_none() {
@@ -153,33 +188,39 @@ impl Region {
         }
     }
 
-    /// Changes the ties, if they have any `serial` that is given. It succeeds only once every group has them, but tells all
-    /// that it can in any case. Unless the cluster `keeps_seals`, any fence may be a sealed one.
-    async fn change(&self, change: &Change, serial: Option<u64>) -> Result<(), Refusal> {
+    /// Changes the ties. It succeeds only once every group has them, but tells all that it can in any case.
+    async fn change(&self, change: &Change, condition: Condition) -> Result<(), Refusal> {
         let (asked, first) = (self.guard.now(), self.groups.first());
+        let serial = if let Condition::Serial(serial) = condition { Some(serial) } else { None };
         self.groups.every_store().await?;
         loop {
             let (stored, sealed) = (self.read(&first).await?, seal(&first).get().await?);
             let old = stored.clone().unwrap_or_default();
-            let new = Record {
-                ties: ties::after_checked(&old.ties, change, serial, sealed.is_some())?,
-                ..old.clone()
-            };
-            let swaps = [
+            let ties = ties::after_checked(&old.ties, change, serial, sealed.is_some())?;
+            if ties == old.ties {
+                self.learn(&ties, Some(asked));
+                break;
+            }
+            // A follower that is forgotten has no say any more.
+            let tenure =
+                self.tenure().map(|it| Tenure { has_ended: it.has_ended || ties.follower.is_none(), ..it });
+            let new = Record { ties, tenure, ..old };
+            let mut swaps = vec![
                 key(&first).change(stored.as_ref(), Some(&new)),
                 seal(&first).change(sealed.as_ref(), sealed.as_ref().filter(|_| new.ties.is_fenced)),
             ];
-            if new.ties == old.ties || first.records.swap_all(&swaps).await? {
+            if let Condition::GivenUp(term) = condition {
+                swaps.push(issuer::while_given_up(&first, term).await?);
+            }
+            if first.records.swap_all(&swaps).await? {
+                self.learn_stored_term(new.tenure);
                 self.learn(&new.ties, Some(asked));
                 break;
             }
         }
         let told = join_all(self.groups.all().iter().map(|group| self.tell(group))).await;
         if let Change::Resume = change {
-            self.expect_no_follow().await;
-        }
-        if let (Change::Resume, None) = (change, serial) {
-            self.guard.reassure(asked);
+            self.expect_no_pledge().await;
         }
         told.into_iter().collect()
     }
@@ -196,15 +237,17 @@ impl Region {
         Ok(())
     }
 
-    /// Gives a group the ties that this server knows, unless it has them. One that was added later must have them before
+    /// Gives a group the ties and the term that this server knows, unless it has them. One that was added later must have them before
     /// it has a database, whose owner reads no other group.
     pub async fn tell(&self, group: &Group) -> Result<(), Refusal> {
         while self.ties().serial > 0 {
             let stored = self.read(group).await?;
-            let (old, ties) = (stored.clone().unwrap_or_default(), self.ties());
-            if old.ties.serial >= ties.serial
-                || key(group).swap(stored.as_ref(), Some(&Record { ties, ..old })).await?
+            let old = stored.clone().unwrap_or_default();
+            let new = self.renewed(&old);
+            if old.ties.serial >= new.ties.serial && old.tenure >= new.tenure
+                || key(group).swap(stored.as_ref(), Some(&new)).await?
             {
+                self.learn_stored_term(new.tenure);
                 break;
             }
         }

@@ -7,13 +7,13 @@ use std::time::Duration;
 use pagefold_access::{Access, Grant};
 use pagefold_format::DatabaseId;
 use pagefold_history::Archive;
-use pagefold_protocol::Refusal;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
-use pagefold_protocol::region::{Answer, Change, Overview, Peer, Request, Step};
+use pagefold_protocol::region::{Answer, Change, Overview, Peer, Promotion, Request, Step};
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use tokio::time::timeout;
 
-use super::{Region, attested, progress};
+use super::{Condition, Region, progress};
 use crate::commit_store::groups::Groups;
 use crate::node::Node;
 use crate::owner::Owner;
@@ -66,8 +66,15 @@ impl<'a> RegionRequests<'a> {
         }
         match request {
             Request::Describe => return self.overview().await,
-            Request::Change(change) => return self.change_ties(&change, None).await,
-            Request::ChangeFrom(serial, change) => return self.change_ties(&change, Some(serial)).await,
+            Request::Change(change) => return self.change_ties(&change, Condition::Nothing).await,
+            Request::ChangeFrom(serial, change) => {
+                return self.change_ties(&change, Condition::Serial(serial)).await;
+            }
+            Request::PromoteAfter(term) => {
+                return self
+                    .change_ties(&Change::Promote(Promotion::Partial), Condition::GivenUp(term))
+                    .await;
+            }
             Request::Seal(serial) => {
                 self.region.seal(serial).await?;
                 return self.overview().await;
@@ -79,12 +86,13 @@ impl<'a> RegionRequests<'a> {
             }
             Request::Redate(id, at) => Copies::of(self.node).redate_copy(id, at).await?,
             // A session answers these itself.
-            Request::KeepInTouch | Request::Pledge(_) | Request::Farewell(_) => {}
+            Request::Pledge(_) | Request::Farewell(_) | Request::Sign(_) | Request::EndTerm(_) => {}
+            Request::KeepInTouch | Request::Attest(_) => {}
             Request::Heads => return Ok(Source::of(self.node).heads().await),
             Request::Reassure(follower, doubt) => {
                 let is_ours = self.region.ties().follower.is_some_and(|it| it.identity == follower);
                 if is_ours && doubt.run == self.run.number() {
-                    self.region.guard.reassure(doubt.uptime);
+                    self.region.reassure(&self.node.members.home, doubt.uptime).await?;
                 }
             }
             Request::LastCheckpoint(id) => {
@@ -100,10 +108,17 @@ impl<'a> RegionRequests<'a> {
             Request::Undrop(id) => Copies::of(self.node).undrop_copy(id).await?,
             Request::Abandon(id) => Copies::of(self.node).abandon_copy(id).await?,
             Request::Vouch(heads) => return Ok(Answer::Unowned(Copies::of(self.node).vouch(heads).await)),
-            Request::Attest(said) => {
-                attested::note(&self.groups.first(), said, self.archive.trusted_clock().date()).await?;
+            Request::Attested => return Ok(Answer::Attested(None)),
+            Request::TakeTerm { above, holder } => {
+                self.node.require_upgrade(ProtocolVersion::V8, "a term for `follow`").await?;
+                let issued =
+                    self.region.issue_term(above, holder, self.archive.trusted_clock().date()).await?;
+                return Ok(Answer::Issued(Some(issued)));
             }
-            Request::Attested => return attested::read(&self.groups.first()).await.map(Answer::Attested),
+            Request::NewestTerm(report) => {
+                let now = self.archive.trusted_clock().date();
+                return self.region.newest_term(report, now).await.map(Answer::Issued);
+            }
             Request::NoteProgress(through) => progress(&self.groups.first()).set(Some(&through)).await?,
         }
         Ok(Answer::Done)
@@ -171,18 +186,28 @@ impl<'a> RegionRequests<'a> {
         self.owners.get(database).ok_or(Refusal::NotOwner)
     }
 
-    async fn change_ties(self, change: &Change, mut serial: Option<u64>) -> Result<Answer, Refusal> {
-        if let (Change::ForgetFollower, Some(0)) = (change, serial)
+    async fn change_ties(self, change: &Change, mut condition: Condition) -> Result<Answer, Refusal> {
+        if let (Change::ForgetFollower, Condition::Serial(0)) = (change, condition)
             && self.region.refresh().await?.serial == 0
         {
             KeptTies::of(self.node).recover_ties_if_blank().await?;
-            serial = Some(self.region.ties().serial);
+            condition = Condition::Serial(self.region.ties().serial);
+        }
+        // Or a `promote` of 0.2.0, which ends no term, would say that the source takes writes.
+        if let Change::Resume = change
+            && !self.region.refresh().await?.is_fenced
+            && self.region.misses_holder()
+        {
+            return Err(Refusal::Invalid(
+                "the source still waits for a `follow` that has fallen silent; run this again, with a `pagefold` of 0.3.0 or later"
+                    .into(),
+            ));
         }
         if let Change::Follow(source) = change {
             self.check_fit_to_follow(source).await?;
         }
         tracing::warn!(?change, "the cluster's ties to another region are being changed");
-        self.region.change(change, serial).await?;
+        self.region.change(change, condition).await?;
         match change {
             Change::Follow(_) | Change::AddFollower(_) => KeptTies::of(self.node).store_ties().await?,
             // These must work while the pack store is down. A recovery that misses one takes no writes until an operator acts.

@@ -71,11 +71,17 @@ impl<'a> Source<'a> {
         }
     }
 
+    /// Until it has, this server would not stop for silence.
+    async fn learn_of_follower(self) -> Result<(), Refusal> {
+        if self.region.ties().follower.is_none() {
+            self.region.read(&self.members.home).await?;
+        }
+        Ok(())
+    }
+
     /// A group that is down leaves its databases out.
     pub(super) async fn heads(self) -> Answer {
-        if self.region.ties().follower.is_none() {
-            _ = self.region.read(&self.members.home).await;
-        }
+        _ = self.learn_of_follower().await;
         let heads = join_all(self.groups.all().iter().map(|group| self.heads_in(group))).await;
         let guard = &self.region.guard;
         let doubt = (!guard.is_sure()).then(|| Doubt { run: self.run.number(), uptime: guard.now() });
@@ -113,7 +119,7 @@ impl<'a> Source<'a> {
     async fn close_time(self, group: &Group, wanted: Timestamp) -> Result<Timestamp, Refusal> {
         let (stored, ties) = (self.region.read(group).await?, self.region.ties());
         // A group that was added after the follower has no record yet.
-        let first = ties.follower.is_some().then(|| Record { ties, ..Record::default() });
+        let first = ties.follower.is_some().then(|| self.region.renewed(&Record::default()));
         let Some(old) = stored.clone().or(first) else { return Ok(Timestamp(0)) };
         let date = self.archive.trusted_clock().date();
         let is_recent = (wanted.0..date.0 + FURTHEST_AHEAD).contains(&old.closed.0);
@@ -132,6 +138,7 @@ impl<'a> Source<'a> {
         most_bytes: u32,
         is_last: bool,
     ) -> Result<Answer, Refusal> {
+        _ = self.learn_of_follower().await;
         let owner = if is_last { &self.last_owner(owner).await? } else { owner };
         // This keeps what comes after the answer, until the next is asked for.
         owner.reader().pin_head()?;

@@ -1,8 +1,7 @@
-//! Telling a `pagefold follow` that has ended from one that can't get through. This does no I/O.
+//! The pledges of a `pagefold follow` that can have no term, since it or either cluster is of 0.2.0. This does no I/O.
 //!
-//! One that ends says farewell. One that falls silent may be beyond a partition, where the follower can be promoted without this
-//! cluster hearing of it. So may one whose connection is closed, as by a tunnel. Only a `follow` of 0.1.0 ends that way, and
-//! it attests nothing.
+//! One that ends says farewell. One that falls silent, or whose connection is closed, may be beyond a partition, and so stops the
+//! source. No promotion rests on that.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -31,7 +30,7 @@ struct Sign {
     read: u64,
     /// It may have lain unread for long, but was sent after the one before it had been read.
     sent_after: u64,
-    pledge: Option<Pledge>,
+    pledge: Pledge,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -44,27 +43,13 @@ pub enum State {
     Ended,
 }
 
-fn ends(farewell: Pledge, pledge: Option<Pledge>) -> bool {
-    pledge.is_some_and(|it| it.secret == farewell.secret && it.serial <= farewell.serial)
-}
-
-impl Heard {
-    /// Forgets some signs, and says whether there were any. Unless one was sent `since`, `follow` may have been cut off for long.
-    /// If another has come since, `follow` goes on there.
-    fn end(&mut self, since: u64, is_ended: impl Fn(&PeerId, &Sign) -> bool) -> bool {
-        let last =
-            self.signs.extract_if(|peer, sign| is_ended(peer, sign)).map(|(_, it)| it.sent_after).max();
-        let is_last = self.signs.values().all(|sign| sign.read < since);
-        if last >= Some(since) && is_last && matches!(self.state, State::Heard(_)) {
-            self.state = State::Ended;
-        }
-        last.is_some()
-    }
+fn ends(farewell: Pledge, pledge: Pledge) -> bool {
+    pledge.secret == farewell.secret && pledge.serial <= farewell.serial
 }
 
 impl Tether {
     /// Takes note of a sign of life, and forgets the other connections that have had none `since`.
-    pub fn hear(&self, peer: PeerId, pledge: Option<Pledge>, now: u64, since: u64) {
+    pub fn hear(&self, peer: PeerId, pledge: Pledge, now: u64, since: u64) {
         let Heard { state, signs, farewells } = &mut *self.0.lock();
         if farewells.iter().any(|it| ends(*it, pledge)) {
             return;
@@ -76,17 +61,16 @@ impl Tether {
             State::Heard(if let State::Heard(last) = *state { last.max(sent_after) } else { sent_after });
     }
 
-    /// Takes note that a connection has ended.
-    pub fn hang_up(&self, peer: PeerId, since: u64) {
-        self.0.lock().end(since, |it, sign| *it == peer && sign.pledge.is_none());
-    }
-
+    /// Unless one of its signs was sent `since`, `follow` may have been cut off for long. If another has come since, that goes on.
     pub fn hear_farewell(&self, farewell: Pledge, since: u64) {
-        let mut heard = self.0.lock();
-        if heard.end(since, |_, sign| ends(farewell, sign.pledge)) {
-            heard.farewells.push_front(farewell);
-            heard.farewells.truncate(FAREWELLS);
+        let Heard { state, signs, farewells } = &mut *self.0.lock();
+        let ended = signs.extract_if(|_, sign| ends(farewell, sign.pledge));
+        let Some(last) = ended.map(|(_, it)| it.sent_after).max() else { return };
+        if last >= since && signs.values().all(|sign| sign.read < since) && matches!(state, State::Heard(_)) {
+            *state = State::Ended;
         }
+        farewells.push_front(farewell);
+        farewells.truncate(FAREWELLS);
     }
 
     pub fn release(&self) {
@@ -115,16 +99,15 @@ mod tests {
     #[test]
     fn only_its_own_timely_farewell_ends_a_pledge() {
         let (tether, peer) = (Tether::default(), PeerId(1));
-        tether.hear(peer, Some(FIRST), 10, 0);
-        tether.hang_up(peer, 0);
+        tether.hear(peer, FIRST, 10, 0);
         tether.hear_farewell(Pledge { secret: [2; 16], ..FIRST }, 0);
         assert!(tether.state() == State::Heard(10));
         tether.hear_farewell(FIRST, 0);
-        tether.hear(peer, Some(FIRST), 11, 0);
+        tether.hear(peer, FIRST, 11, 0);
         assert!(tether.state() == State::Ended);
 
         let second = Pledge { serial: 1, ..FIRST };
-        tether.hear(peer, Some(second), 12, 0);
+        tether.hear(peer, second, 12, 0);
         tether.hear_farewell(FIRST, 0);
         tether.hear_farewell(second, 13);
         assert!(tether.state() == State::Heard(12));

@@ -139,8 +139,8 @@ fn a_promotion_without_the_source_says_what_it_has_and_the_rest_can_be_exported(
 fn only_a_follow_that_has_lost_the_source_and_still_runs_attests_that_it_has_stopped() {
     let [mut source, follower] = [(); 2].map(|()| Pagefold::serve());
     source.open("shop").run("CREATE TABLE t AS SELECT 1");
-    let attested = || match admin(&follower.url).ask_region(None, Request::Attested).unwrap() {
-        Answer::Attested(attested) => attested,
+    let attested = || match admin(&follower.url).ask_region(None, Request::NewestTerm(None)).unwrap() {
+        Answer::Issued(newest) => newest,
         other => panic!("{other:?}"),
     };
     let following = Following::start(&source.url, &follower.url);
@@ -151,7 +151,7 @@ fn only_a_follow_that_has_lost_the_source_and_still_runs_attests_that_it_has_sto
     assert_fails(&follower.url, &format!("promote --source-is-down --from {}", elsewhere.url), "last ran at");
 
     source.kill();
-    eventually("the lease had run out", || attested().is_some_and(|it| it.lapses > 0));
+    eventually("the lease had run out", || attested().is_some_and(|it| it.attestations > 0));
     drop(following);
     let _too_late = Following::start(&source.url, &follower.url);
     assert_fails(&follower.url, "promote --source-is-down", "last ran at");

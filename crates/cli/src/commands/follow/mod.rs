@@ -1,15 +1,16 @@
 mod survivor;
 
 use std::env;
+use std::fs::File;
+use std::io::Read;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use pagefold_client::{Admin, Client, Settings, TLS_SCHEME};
 use pagefold_recovery::Cluster;
-use pagefold_recovery::region::{Lag, Pair, follow};
+use pagefold_recovery::region::{Hold, Lag, Pair, follow};
 use serde_json::json;
 
-use self::survivor::Helper;
 use crate::daemon::{allow_many_files, stop_signal};
 use crate::options::admin;
 use crate::output;
@@ -26,8 +27,8 @@ const MOST_THREADS: usize = 4096;
 /// stays in the foreground, and shows the lag. It can be stopped and started at any time, and ends once `pagefold promote` has run.
 ///
 /// From then on, a source that has been down takes no writes until this has told it that the follower was not promoted.
-/// Nor does one from which this has been cut off for 10 s, or frozen as long. If this is stopped or killed, a second
-/// process tells the source to go on.
+/// Nor does one from which this has been cut off for 10 s, or frozen as long. If this is stopped, it tells the
+/// source to go on, or fails. If it is killed, a second process does that.
 ///
 /// Both clusters need an admin's token for all databases. PAGEFOLD_SOURCE_TOKEN, PAGEFOLD_SOURCE_TOKEN_FILE and
 /// PAGEFOLD_SOURCE_CA are for the source, if it needs others than the follower.
@@ -68,18 +69,28 @@ pub fn run(Args { from, replace_diverged, rejoin, json, survivor }: Args) -> Res
             _ = show(lag, json);
         }
     };
-    let (helper, pipe) = Helper::start(&from).context("cannot start a second process")?;
-    let outcome = block_on(async {
+    let survivor = survivor::start(&from).context("cannot start a second process")?;
+    let hold = Hold::new(apart, survivor, secret()?);
+    block_on(async {
         let stopped = stop_signal()?;
-        tokio::select! {
-            outcome = follow(pair, apart, pipe, [from, own], show_some) => outcome?,
-            () = stopped => return Ok(()),
+        let outcome = tokio::select! {
+            outcome = follow(pair, hold.clone(), [from, own], show_some) => outcome,
+            () = stopped => return Ok(hold.end().await?),
+        };
+        if let Err(error) = hold.end().await {
+            output::warn(&[error.to_string()]);
         }
+        outcome?;
         output::complain("the follower has been promoted, so there is nothing more to follow");
         Ok(())
-    });
-    helper.await_farewell();
-    outcome
+    })
+}
+
+/// What this command's terms are known by.
+pub fn secret() -> Result<[u8; 16]> {
+    let mut secret = [0; 16];
+    File::open("/dev/urandom")?.read_exact(&mut secret)?;
+    Ok(secret)
 }
 
 fn show(

@@ -1,38 +1,25 @@
-//! The process that tells the source when `follow` has ended, even by SIGKILL.
+//! The process that tells the source when `follow` has been killed.
 //!
-//! It reads a secret and the source's servers from a pipe, which only `follow` has open for writing. So the end of that pipe proves
-//! that `follow` attests no more, as the end of a connection does not. journal/two-histories.md has the reasons.
+//! It reads what to say from a pipe, which only `follow` has open for writing. So the end of that pipe proves that `follow` will
+//! never give up the last term in it, as the end of a connection does not. journal/two-histories.md has the reasons.
 
-use std::fs::File;
-use std::io::{self, BufRead, PipeReader, PipeWriter, Read, Write};
+use std::io::{self, BufRead, PipeWriter, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
-use std::sync::mpsc;
-use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use pagefold_recovery::Cluster;
-use pagefold_recovery::region::{Survivor, say_farewell};
+use pagefold_recovery::region::{Farewell, Survivor};
 
 use super::{block_on, other_region};
 use crate::daemon::stop_signal;
 
-/// A container's processes all end with its first. So `follow` waits this long for the farewell, if it can.
-const TO_SAY_FAREWELL: Duration = Duration::from_secs(3);
-
-/// Our hold on it.
-pub struct Helper {
-    /// This keeps its input open, whatever becomes of the [`Pipe`].
-    input: PipeWriter,
-    /// This ends when it does.
-    output: PipeReader,
-}
-
 /// What `follow` tells it through.
 pub struct Pipe {
     writer: PipeWriter,
-    secret: [u8; 16],
+    /// Nothing is said twice, so that the pipe of one that is paused does not fill.
+    last: String,
 }
 
 /// Runs this program as the first or the second `generation`.
@@ -42,39 +29,27 @@ fn command(source: &str, generation: &str) -> Command {
     command
 }
 
-impl Helper {
-    pub fn start(source: &str) -> Result<(Self, Pipe)> {
-        let ((stdin, mut writer), (output, stdout), mut secret) = (io::pipe()?, io::pipe()?, [0; 16]);
-        File::open("/dev/urandom")?.read_exact(&mut secret)?;
-        writer.write_all(&secret)?;
-        // In a group of its own, and with nothing open that a reader of our output would wait for.
-        let status = command(source, "1")
-            .process_group(0)
-            .stdin(stdin)
-            .stdout(stdout)
-            .stderr(Stdio::null())
-            .status()?;
-        ensure!(status.success(), "it has ended with {status}");
-        Ok((Self { input: writer.try_clone()?, output }, Pipe { writer, secret }))
-    }
-
-    /// For a `follow` that attests no more, and is dropping the [`Pipe`].
-    pub fn await_farewell(self) {
-        let (Self { input, mut output }, (ended, end)) = (self, mpsc::channel());
-        drop(input);
-        thread::spawn(move || ended.send(output.read_to_end(&mut Vec::new())));
-        _ = end.recv_timeout(TO_SAY_FAREWELL);
-    }
+pub fn start(source: &str) -> Result<Pipe> {
+    let (stdin, writer) = io::pipe()?;
+    // In a group of its own, and with nothing open that a reader of our output would wait for.
+    let status = command(source, "1")
+        .process_group(0)
+        .stdin(stdin)
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .status()?;
+    ensure!(status.success(), "it has ended with {status}");
+    Ok(Pipe { writer, last: String::new() })
 }
 
 impl Survivor for Pipe {
-    fn secret(&self) -> [u8; 16] {
-        self.secret
-    }
-
-    fn add(&mut self, server: &str) {
-        // If it has been killed, the source stops when `follow` does.
-        _ = self.writer.write_all(format!("{server}\n").as_bytes());
+    fn expect(&mut self, farewell: &Farewell) {
+        let line = serde_json::to_string(farewell).expect("our own types can be encoded") + "\n";
+        if line != self.last {
+            // This fails only if it has been killed.
+            _ = self.writer.write_all(line.as_bytes());
+            self.last = line;
+        }
     }
 }
 
@@ -87,9 +62,12 @@ pub fn run(source: &str, generation: u8) -> Result<()> {
     block_on(async {
         // A service manager signals all of a service's processes.
         let _ignored = stop_signal()?;
-        let (mut pipe, mut secret) = (io::stdin().lock(), [0; 16]);
-        pipe.read_exact(&mut secret)?;
-        say_farewell(&source, secret, &pipe.lines().collect::<io::Result<Vec<_>>>()?).await;
+        let mut farewell = Farewell::default();
+        for line in io::stdin().lock().lines() {
+            // `follow` has not acted on a line that its end has cut short.
+            farewell = serde_json::from_str(&line?).unwrap_or(farewell);
+        }
+        farewell.say(&source).await;
         Ok(())
     })
 }

@@ -35,7 +35,7 @@
 //! | `region` | every group | the cluster's source or follower; see `region` |
 //! | `region-recovered` | the first group | the identity and the ties that a recovery has brought back |
 //! | `region-sealed` | the first group | that a promotion counts on the fence |
-//! | `region-attested` | the first group | what `follow` has last said of a follower's source |
+//! | `region-term` | the first group | the newest term that a follower has issued; see `region::issuer` |
 //! | `region-progress` | the first group | up to when a follower has all of its source |
 //! | `deed/<database>` | the database's group | who owns it |
 //! | `lease/<id>` | every group | a counter that each renewal raises, and its durations; see `ownership::lease` |

@@ -64,6 +64,8 @@ fn records_keep_their_bytes() {
     check_tagged::<crate::ownership::roster::Roster>(ProtocolVersion::V7, "relays");
     check_tagged::<crate::ownership::Letter>(ProtocolVersion::V7, "letter");
     check_tagged::<crate::region::Record>(ProtocolVersion::V5, "region");
+    check_tagged::<crate::region::Record>(ProtocolVersion::V8, "region");
+    check_tagged::<pagefold_protocol::region::terms::Issued>(ProtocolVersion::V8, "region-term");
     check_tagged::<crate::region::StoredTies>(ProtocolVersion::V6, "region-recovered");
     check_tagged::<Vec<String>>(ProtocolVersion::V5, "reached");
     pagefold_samples::check(4, "release", |marker: &Marker| MARKER_FORMAT.encode(marker), decode);

@@ -3,12 +3,15 @@
 //! The *source* and its *follower* are two clusters that never talk to each other. `pagefold follow` and `pagefold promote` carry
 //! everything between them.
 
+pub mod terms;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use pagefold_format::{DatabaseId, PageNo, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
+use self::terms::{Issued, Report, Sign, Term, TermStatus};
 use crate::feed::Position;
 use crate::name::Listing;
 
@@ -114,21 +117,36 @@ pub enum Request {
     Redate(DatabaseId, Timestamp),
     /// In a follower, or one that has been promoted: stores one of the source's tombstones.
     KeepTombstone(Bytes),
-    /// In a source: promises to say this again on the same connection, or else to close that. Silence counts as being down.
+    /// Retired. It was the sign of life of 0.1.0.
     KeepInTouch,
     /// In a follower: lists a database that the source has lost as lost here too, if its name is free.
     KeepLost(Listing),
     /// Undoes that.
     FreeLost(Listing),
-    /// In a follower: what a running `follow` knows of the source.
+    /// What a `follow` of 0.2.0 knows of the source. It binds nobody, and is ignored.
     Attest(Attestation),
-    /// In a follower: gives what has been attested.
+    /// Gives a `promote` of 0.2.0 no attestation.
     Attested,
-    /// In a source: promises to say this again, or else [`Request::Farewell`]. Any other end counts as being down, since whatever
-    /// lies between the two can close a connection.
+    /// In a source with no term in force: promises to say this again, or else [`Request::Farewell`]. Any other end counts as being
+    /// down. It is for as long as either cluster, or `follow`, is of 0.2.0, and no promotion rests on it.
     Pledge(Pledge),
     /// Ends that pledge, and the earlier ones with its secret. It needs no token.
     Farewell(Pledge),
+    /// In a follower that has not been promoted: issues the next [term](terms).
+    TakeTerm {
+        /// The source's [`TermStatus::number`].
+        above: u64,
+        /// Who is to hold it.
+        holder: [u8; 16],
+    },
+    /// In a follower: gives its newest term, after taking note of any word from a holder.
+    NewestTerm(Option<Report>),
+    /// In a follower: promotes it, if this is its newest term and has been given up. It gives the [`Overview`].
+    PromoteAfter(Term),
+    /// In a source: gives one server's [`TermStatus`]. That has any term stored soon after.
+    Sign(Sign),
+    /// The same, for a term that will never be given up. It needs no token if the server knows that holder.
+    EndTerm(Term),
 }
 
 /// The word of one `follow` to one server that it is running.
@@ -192,9 +210,13 @@ pub enum Answer {
     Promoted(Option<(Position, Timestamp)>),
     /// For `Attested`.
     Attested(Option<Attested>),
+    /// For `TakeTerm` and `NewestTerm`.
+    Issued(Option<Issued>),
+    /// For `Sign` and `EndTerm`.
+    TermStatus(TermStatus),
 }
 
-/// What a `follow` says that has kept in touch with the source, and has said no farewell since.
+/// What a `follow` of 0.2.0 says of the source.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Attestation {
     /// The source's date when this `follow` last listed its databases.
@@ -203,7 +225,7 @@ pub struct Attestation {
     pub silence: Duration,
 }
 
-/// What a follower keeps of the attestations.
+/// What a follower of 0.2.0 keeps of those.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attested {
     /// The follower's date at the last one.
@@ -229,7 +251,7 @@ pub struct Overview {
     pub server: String,
 }
 
-/// A moment at which a server of a source did not know whether its follower had been promoted.
+/// A moment in one run of a source's server. What is said to it afterwards names that, and so counts for less if it comes late.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Doubt {
     /// It differs for each start of the server.

@@ -2,8 +2,8 @@
 """A lone source stalls for 8.5 s, and `follow` is killed in the last half second of that. The source then takes no writes until
 an operator gives their word, though "a `follow` that is stopped or killed stops nothing".
 
-Cause: a farewell counts only after a sign that is known to have been sent in the last 7.5 s, and the one that has lain unread
-is older (server/src/region/tether.rs, `end`).
+Cause: a farewell counted only after a sign that was known to have been sent in the last 7.5 s, and the one that had lain unread
+was older. The end of a term counts whenever it comes.
 
 Control: the stall is 4 s.
 """
