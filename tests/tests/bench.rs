@@ -181,6 +181,17 @@ fn the_check_tells_a_corrupt_file_from_a_failed_read_and_keeps_the_text() {
 }
 
 #[test]
+fn a_check_that_began_before_a_run_had_ended_is_made_again() {
+    let pagefold = Pagefold::serve();
+    let on = format!("--on={}", pagefold.url);
+    for steps in ["load", "check", "run"] {
+        let (step, save) = (format!("--steps={steps}"), format!("--save={steps}"));
+        pagefold.command(&[&["bench", "hot", &on, &step, &save, "--seconds=1"], &BRIEFLY[..]].concat());
+    }
+    pagefold.command(&["bench", "merge", "load", "check", "run"]);
+}
+
+#[test]
 fn drivers_that_share_the_steps_are_merged_into_one_checked_run() {
     let pagefold = Pagefold::serve();
     let drive = |options: &str| {

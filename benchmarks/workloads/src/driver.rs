@@ -116,6 +116,8 @@ impl Driver<'_> {
         workers.iter_mut().try_for_each(|worker| worker.child.wait().map(drop))?;
         tally.ids.check_order(job.ids).into_iter().for_each(|complaint| tally.violation(complaint));
         tally.ids.forget_order();
+        record.quiet_from =
+            record.quiet_from.max((!workers.is_empty() || companions > 0).then(SystemTime::now));
         record.runs.push(Run { job: job.clone(), start, tally, cpu_seconds });
         Ok(())
     }
@@ -123,7 +125,9 @@ impl Driver<'_> {
     /// Checks every invariant of the databases that are yet to be checked, from processes with empty caches.
     pub fn check(&self, record: &mut Record, part: Part) -> anyhow::Result<()> {
         let unchecked = part.numbers(&record.job).filter(|number| !record.after.contains_key(number));
+        let began = SystemTime::now();
         let checked = self.ask_about(&record.job, unchecked, "checking", Request::Check)?;
+        record.checked_from.extend(checked.keys().map(|number| (*number, began)));
         record.after.extend(checked);
         Ok(())
     }

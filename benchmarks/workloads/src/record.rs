@@ -19,6 +19,12 @@ pub struct Record {
     pub(crate) runs: Vec<Run>,
     /// Each with the invariants that it breaks.
     pub(crate) after: BTreeMap<usize, (Survey, Vec<String>)>,
+    /// When each of those checks began, at the earliest.
+    #[serde(default)]
+    pub(crate) checked_from: BTreeMap<usize, SystemTime>,
+    /// When the last driver with traffic had all of its answers.
+    #[serde(default)]
+    pub(crate) quiet_from: Option<SystemTime>,
 }
 
 /// The traffic that began at one time.
@@ -33,10 +39,12 @@ pub(crate) struct Run {
 impl Record {
     /// A record of nothing yet.
     pub fn new(job: Job) -> Self {
-        Self { job, before: BTreeMap::new(), runs: Vec::new(), after: BTreeMap::new() }
+        let (before, runs, after, checked_from, quiet_from) = Default::default();
+        Self { job, before, runs, after, checked_from, quiet_from }
     }
 
-    /// Adds what another driver learned of the same databases.
+    /// Adds what another driver learned of the same databases. A check that began before every run had ended is dropped, since
+    /// it could take a later commit for a lost one.
     pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
         let databases = |job: &Job| anyhow::Ok((job.database_name(0)?, job.databases));
         ensure!(databases(&self.job)? == databases(&other.job)?, "the records are of different databases");
@@ -52,6 +60,9 @@ impl Record {
         }
         self.runs.sort_by_key(|run| run.start);
         self.after.extend(other.after);
+        self.checked_from.extend(other.checked_from);
+        self.quiet_from = self.quiet_from.max(other.quiet_from);
+        self.after.retain(|number, _| self.checked_from.get(number).copied() >= self.quiet_from);
         Ok(())
     }
 
