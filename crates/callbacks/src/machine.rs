@@ -414,7 +414,9 @@ impl<H: HostView> Machine<H> {
     pub fn fail(&mut self, error: Error) {
         if self.is_locked() {
             self.abort.has_only_failed_to_read = false;
-            self.abort.poison(error, true);
+            // Each statement of an ended holder is stopped. A reader's next write would be called read-only instead.
+            let forbids_writes = error != Error::Ended || self.is_writing();
+            self.abort.poison(error, forbids_writes);
         }
     }
 

@@ -223,6 +223,9 @@ impl ClientSession {
         let (mut deadline, mut wait_for_room) = (self.process.network.deadline(), WaitForRoom::default());
         let answer = loop {
             let (asked, skipped) = (Instant::now(), deadline.skipped());
+            if is_for_reservation {
+                self.remote.name_next_hold();
+            }
             let outcome = self.try_once(request, is_concurrent, wait, &mut deadline);
             // It has stood in a sound owner's line, so any outage before that is over. The busy handler bounds such waits.
             if deadline.skipped() > skipped + SIGN_OF_SERVICE
@@ -273,6 +276,14 @@ impl ClientSession {
             self.remote.start_heartbeat();
         }
         answer
+    }
+
+    /// Fails if the connection's hold on the lock has been ended, and otherwise keeps it for the commit that follows.
+    pub fn secure_commit(&mut self) -> Result<(), Error> {
+        if self.process.is_current() {
+            self.remote.look_for_end();
+        }
+        self.remote.secure_hold()
     }
 
     /// Whether a request for which there was no room is to wait as it would for other writers. Those who have the memory

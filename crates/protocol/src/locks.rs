@@ -1,7 +1,7 @@
 //! Who holds a database's lock, and ending that hold.
 //!
 //! An owner ends none itself, since it can't know whether rows that rest on the lock are out. It asks the holder's process,
-//! as that [shows itself](crate::transaction::HeldLock::Endable).
+//! as that [shows itself](crate::transaction::HeldLock::Endable), and counts only [its word](crate::transaction::Request::LetGo).
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ pub enum Request {
     Outline,
     /// Describes them.
     Show,
-    /// Ends the hold with this number, and waits until it is over.
+    /// Ends the hold with this number, and succeeds only once its holder has said that it will save nothing.
     End(u64),
     /// Has any hold ended that is idle for so long, or none.
     SetIdleLimit(Option<Duration>),

@@ -35,6 +35,25 @@ pub enum Request<T = transaction::Request> {
     Counted(Option<u64>, Change),
     /// As `Compare`, from a client that may reach the owner by several links. A relay serves no other.
     CompareVia(DatabaseId, #[serde(deserialize_with = "crate::bounded::list")] Vec<transaction::Snapshot>),
+    /// As `Transaction` or `Noted`, for a step that asks for one hold, claims it, commits under it or ends it.
+    Named(DatabaseId, Handle, transaction::HoldNo, Option<Label>, T),
+}
+
+impl<T> Request<T> {
+    /// The oldest request that says all this of a step.
+    pub fn step(
+        database: DatabaseId,
+        handle: Handle,
+        hold: Option<transaction::HoldNo>,
+        note: Option<Label>,
+        step: T,
+    ) -> Self {
+        match (hold, note) {
+            (Some(hold), note) => Self::Named(database, handle, hold, note, step),
+            (None, Some(note)) => Self::Noted(database, handle, note, step),
+            (None, None) => Self::Transaction(database, handle, step),
+        }
+    }
 }
 
 /// A request that may change a name or a database, and is no part of a transaction.

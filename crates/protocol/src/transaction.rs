@@ -187,6 +187,24 @@ pub enum Request {
     /// As [`Request::Stage`] with a batch of no pages, for a commit that stages only frees. These pages are to be freed, in place
     /// of those that it named last, and the snapshot may be a later one.
     StageFrees(Batch, Box<PageSet>),
+    /// Gives up the hold that it is [named](crate::Request::Named) for, over whichever link that was granted, and nothing else.
+    /// It needs no answer.
+    LetGo {
+        /// Whether the owner has asked for that, and the transaction will now save nothing in any file.
+        is_ended: bool,
+    },
+}
+
+/// Tells one of a connection's holds from its others. Each request for a reservation has the next number, be it only a second
+/// try. A connection has one hold at a time, so a number also says that all lower ones are over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HoldNo(pub u64);
+
+impl HoldNo {
+    /// The one after it.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
 }
 
 /// Rises whenever a connection changes between relays, or between a relay and the owner.
@@ -241,7 +259,7 @@ impl Request {
             | Protect(_)
             | SetAside(_)
             | ConvertLock { .. } => false,
-            ConfirmReservation | ReclaimLock(_) | Reclaim(_) | ReclaimOn(..) => false,
+            ConfirmReservation | ReclaimLock(_) | Reclaim(_) | ReclaimOn(..) | LetGo { .. } => false,
             Renew | Heartbeat | GiveUp | End { .. } | Report(_) | ReportCosts(_) | PassLock(_) => false,
         }
     }
@@ -270,7 +288,7 @@ pub struct LockName {
 pub enum HeldLock {
     /// The exclusive lock.
     Exclusive(LockName),
-    /// A predicate lock. Its holder is known by its process and its handle.
+    /// A predicate lock. Its holder is known by its process, its handle and its [`HoldNo`].
     Predicate {
         /// For how long the holder has had no word of it.
         unconfirmed: Duration,

@@ -89,7 +89,7 @@ pub enum Up<R = Request> {
     },
     /// Its connection has ended, or its grant has.
     Close(ClientNo),
-    /// A `Transaction`, `Noted`, `Pin`, `Compare` or `Probe` for this database. One client's stay in their order.
+    /// A `Transaction`, `Noted`, `Named`, `Pin`, `Compare` or `Probe` for this database. One client's stay in their order.
     Request {
         /// Whose.
         client: ClientNo,

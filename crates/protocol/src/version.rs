@@ -52,6 +52,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 | region::Request::Sign(_)
                 | region::Request::EndTerm(_),
             )) => ProtocolVersion::V8,
+            Self::Named(..) => ProtocolVersion::V8,
             Self::Counted(_, change) => change.uncounted::<T>().since(),
             _ => ProtocolVersion::OLDEST,
         }
@@ -60,7 +61,10 @@ impl<T: Borrow<transaction::Request>> Request<T> {
 
 impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
-        ProtocolVersion::OLDEST
+        match self {
+            Self::LetGo { .. } => ProtocolVersion::V8,
+            _ => ProtocolVersion::OLDEST,
+        }
     }
 }
 

@@ -72,7 +72,8 @@ fn locking(database: DatabaseId) -> impl Iterator<Item = Request> {
     ];
     steps.into_iter().flat_map(move |step| {
         let noted = Request::Noted(database, Handle(0), pagefold_format::Label::truncated("x"), step.clone());
-        [Request::Transaction(database, Handle(0), step), noted]
+        let named = Request::Named(database, Handle(0), Default::default(), None, step.clone());
+        [Request::Transaction(database, Handle(0), step), noted, named]
     })
 }
 

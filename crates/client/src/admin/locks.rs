@@ -21,7 +21,7 @@ impl Admin {
         self.ask_about_locks(name, Request::Outline)
     }
 
-    /// Ends a hold, and waits until the lock is free of it.
+    /// Ends a hold, and waits for its holder's word that it will save nothing. [`Error::NotFound`] if it is over already.
     pub fn end_hold(&self, name: &str, hold: &Hold) -> Result<(), Error> {
         self.ask_about_locks(name, Request::End(hold.number)).map(drop)
     }

@@ -49,7 +49,7 @@ impl TransactionContext<'_> {
         mut plan: Plan,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<(), Error> {
-        self.session.remote.secure_hold()?;
+        self.session.secure_commit()?;
         let is_predicate_locked = transaction.rows().is_some_and(|rows| rows.is_predicate_locked());
         let saved = match is_predicate_locked && !plan.rows().changes.is_empty() {
             true => self.deliver_predicate_locked(transaction, &mut plan, busy_handler)?,
@@ -76,7 +76,7 @@ impl TransactionContext<'_> {
     /// Fails if a transaction that has changed nothing has lost the lock that it insisted on, and another has committed.
     /// It may have used the lock to guard work elsewhere.
     pub fn check_lock(&mut self, transaction: &Transaction) -> Result<(), Error> {
-        self.session.remote.secure_hold()?;
+        self.session.secure_commit()?;
         let is_counted_on = self.reservation.is_held && self.reservation.is_insisted_on;
         if !is_counted_on
             || self.session.remote.has_lock_still()?

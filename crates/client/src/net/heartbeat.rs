@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
-use pagefold_protocol::transaction::HeldLock;
+use pagefold_protocol::transaction::{HeldLock, HoldNo};
 use pagefold_protocol::{Handle, Request, transaction};
 
 use super::background;
@@ -20,7 +20,7 @@ use super::hold::Hold;
 use super::link::Link;
 use super::offer::{Offer, Taker};
 use super::route::Inquiry;
-use super::{Network, Outcome, Remote};
+use super::{Departure, Network, Outcome, Remote};
 use crate::{Error, lock};
 
 /// How often an owner hears that a holder's process is alive.
@@ -84,6 +84,7 @@ impl Beating {
 pub struct KeptLock {
     pub network: Weak<Network>,
     pub claim: HeldLock,
+    pub number: Option<HoldNo>,
     /// If it is a predicate lock, the request that a new owner has to be sent again.
     pub description: Option<Arc<transaction::Request>>,
     pub hold: Arc<Hold>,
@@ -128,7 +129,13 @@ impl Heartbeat {
 
     /// The same for one that has no reservation, but trees.
     pub fn claim_protection(&self, handle: Handle, network: Weak<Network>) {
-        let claim = KeptLock { network, claim: HeldLock::Nothing, description: None, hold: Arc::default() };
+        let claim = KeptLock {
+            network,
+            claim: HeldLock::Nothing,
+            number: None,
+            description: None,
+            hold: Arc::default(),
+        };
         lock(&self.0).connections.entry(handle).and_modify(|it| it.protection = Some(claim));
     }
 
@@ -185,11 +192,43 @@ impl Heartbeat {
             .get(&holder)?
             .offer
             .filter(|&offer| Taker::current().is_some_and(|it| it.may_take(offer)))?;
-        state.connections.remove(&holder);
+        let number = state.connections.remove(&holder)?.kept_lock.and_then(|it| it.number);
         // With no link the lock lapses.
-        let end = Request::Transaction(database, holder, transaction::Request::End { blamed: None });
-        link?.tell_all([end].into_iter());
+        link?.tell_step(
+            database,
+            holder,
+            number,
+            &transaction::Request::End { blamed: None },
+            Departure::Now,
+        );
         Some(())
+    }
+
+    /// Ends a hold as its owner has asked, if it is still kept and its application would hear of that.
+    pub fn end_hold(&self, handle: Handle, hold: &Arc<Hold>, course: &Course) {
+        let link = course.current();
+        // The mutex is kept, or the message could end the holder's next transaction.
+        let mut state = lock(&self.0);
+        let kept = state.connections.get(&handle).and_then(|it| it.kept_lock.as_ref());
+        if let Some(&KeptLock { number, .. }) = kept.filter(|it| Arc::ptr_eq(&it.hold, hold))
+            && hold.end()
+        {
+            state.connections.remove(&handle);
+            let Some(link) = link else { return };
+            for step in
+                [transaction::Request::LetGo { is_ended: true }, transaction::Request::End { blamed: None }]
+            {
+                link.tell_step(course.route.id, handle, number, &step, Departure::Now);
+            }
+        }
+    }
+
+    /// For how long no owner has said that a connection has its lock.
+    pub fn unconfirmed(&self, handle: Handle) -> Duration {
+        lock(&self.0)
+            .connections
+            .get(&handle)
+            .map_or(Duration::ZERO, |it| it.confidence.unconfirmed(Instant::now()))
     }
 
     pub fn beat_until(&self, handle: Handle, time: Option<Instant>) {
@@ -269,6 +308,7 @@ impl Heartbeat {
             return;
         }
         let (mut remote, asked) = (Remote::on(network.clone(), course.clone(), handle), Instant::now());
+        remote.open_hold = kept_lock.number;
         let unconfirmed = self.with_confidence(handle, &kept_lock, |it| it.unconfirmed(asked));
         let claim = match kept_lock.claim {
             HeldLock::Predicate { .. } => {
@@ -285,14 +325,7 @@ impl Heartbeat {
                 self.with_confidence(handle, &kept_lock, |it| it.note_answer(is_held, asked));
             }
             Outcome::Answered(transaction::Answer::Lost(_)) => {
-                // The mutex is kept, or the message could end the holder's next transaction.
-                let mut state = lock(&self.0);
-                let kept = state.connections.get(&handle).and_then(|it| it.kept_lock.as_ref());
-                if kept.is_some_and(|it| Arc::ptr_eq(&it.hold, &kept_lock.hold)) && kept_lock.hold.end() {
-                    state.connections.remove(&handle);
-                    let end = transaction::Request::End { blamed: None };
-                    link.tell_all([Request::Transaction(remote.database(), handle, end)].into_iter());
-                }
+                self.end_hold(handle, &kept_lock.hold, &course)
             }
             Outcome::Answered(transaction::Answer::NotSaved(_)) => {
                 if let Some(description) = kept_lock.description.as_ref().filter(|_| may_go_on())
@@ -329,8 +362,7 @@ impl Heartbeat {
 
 impl KeptLock {
     fn is(&self, other: &Self) -> bool {
-        let identity = |it: &Self| (it.claim, it.description.as_ref().map(Arc::as_ptr));
-        identity(self) == identity(other)
+        self.number == other.number
     }
 }
 
@@ -387,8 +419,13 @@ mod tests {
         });
         network.heartbeat.start(Handle(1), &Course::along(held), Beat::Renewal).unwrap();
         let claim = HeldLock::Predicate { unconfirmed: Duration::ZERO };
-        let kept_lock =
-            KeptLock { network: Arc::downgrade(&network), claim, description: None, hold: Arc::default() };
+        let kept_lock = KeptLock {
+            network: Arc::downgrade(&network),
+            claim,
+            number: None,
+            description: None,
+            hold: Arc::default(),
+        };
         network.heartbeat.watch(Handle(1), kept_lock);
         let asker = network.clone();
         thread::spawn(move || drop(other.link(&asker, &mut asker.deadline())));

@@ -41,6 +41,10 @@ impl Hold {
         self.flags.fetch_or(SPARED, SeqCst);
     }
 
+    pub fn is_endable(&self) -> bool {
+        is_endable(self.flags.load(SeqCst))
+    }
+
     pub fn is_ended(&self) -> bool {
         self.flags.load(SeqCst) & ENDED != 0
     }

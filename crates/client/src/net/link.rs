@@ -15,7 +15,7 @@ use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
 use pagefold_protocol::identity::{Identity, ServerId};
 use pagefold_protocol::placement::RelayList;
 use pagefold_protocol::stopwatch::Reading;
-use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Request, Response, transaction};
+use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Request, Response, transaction};
 use serde::Serialize;
 
 use super::background;
@@ -200,6 +200,24 @@ impl Link {
     pub fn tell_all_by(&self, requests: impl Iterator<Item = Request>, departure: Departure) {
         let frames = requests.flat_map(|it| frame::encode(frame::ONE_WAY, &it).expect("it fits in a frame"));
         self.write(&Vec::from_iter(frames), departure, &|| false);
+    }
+
+    /// Sends a step that needs no answer, if the server understands it, and returns its length.
+    pub fn tell_step(
+        &self,
+        database: DatabaseId,
+        handle: Handle,
+        hold: Option<transaction::HoldNo>,
+        step: &transaction::Request,
+        departure: Departure,
+    ) -> usize {
+        let request = Request::step(database, handle, hold.filter(|_| self.takes_names()), None, step);
+        if request.since() <= self.version { self.tell(&request, departure).unwrap_or(0) } else { 0 }
+    }
+
+    /// Whether a step can say which hold it is for.
+    pub fn takes_names(&self) -> bool {
+        self.version >= ProtocolVersion::V8
     }
 
     /// Sends one of any size, and returns its length.

@@ -136,6 +136,10 @@ impl ClientSession {
                 reply.author.note = Some(note);
                 self.take_step(database, handle, request, length, reply)
             }
+            Request::Named(database, handle, hold, note, request) => {
+                (reply.hold, reply.author.note) = (Some(hold), note);
+                self.take_step(database, handle, request, length, reply)
+            }
             Request::Pin(database, handle, snapshot) => self.pin(database, handle, snapshot, length, reply),
             Request::Probe(database) => {
                 let fitness = self.probe(database, length, &mut reply);
@@ -169,8 +173,10 @@ impl ClientSession {
             | Request::Compare(..)
             | Request::CompareVia(..)
             | Request::Probe(_) => true,
-            Request::Transaction(_, _, Reclaim(_) | ReclaimOn(..) | Renew | ConfirmReservation) => true,
-            Request::Transaction(database, handle, PredicateLock(_)) => {
+            Request::Transaction(_, _, Reclaim(_) | ReclaimOn(..) | Renew | ConfirmReservation)
+            | Request::Named(.., Reclaim(_) | ReclaimOn(..)) => true,
+            Request::Transaction(database, handle, PredicateLock(_))
+            | Request::Named(database, handle, .., PredicateLock(_)) => {
                 let caller = Caller { peer: self.id, handle: *handle };
                 self.find_compared(*database).is_some_and(|found| found.handler.has_invited(caller))
             }
@@ -229,7 +235,12 @@ impl ClientSession {
                 tenant.claims.as_ref().filter(|_| is_described).unwrap_or(tenant).throttle.clone();
         }
         if let Some((client, request)) = forwarded {
-            return client.forward(caller, request, step, reply);
+            // A trunk does not say what its owner understands.
+            let version = match self.node.upgrade.is_complete(ProtocolVersion::CURRENT) {
+                true => ProtocolVersion::CURRENT,
+                false => ProtocolVersion::OLDEST,
+            };
+            return client.forward(caller, request, step, reply, version);
         }
         let mut limits = self.authorization.limits;
         if let Some(owner) = owner {

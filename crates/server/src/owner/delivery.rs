@@ -14,6 +14,7 @@ use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Snapshot};
 use pagefold_sequencer::{Rejection, Request, check_ranges};
 
 use super::Owner;
+use super::reservations::Undelivered;
 use super::serial::questions::TakeIfFree;
 use super::serial::{Decided, Input};
 use super::turns::now;
@@ -54,10 +55,10 @@ impl Drop for Delivery {
 pub enum Due {
     Begin(Option<LockHints>),
     GrantedTurn(GrantedTurn),
-    /// With whether there are other writers.
-    Locked(bool),
-    /// With the version in which its statement was found valid.
-    PredicateLocked(Version),
+    /// With its place among the grants, unless it is a predicate lock that is converted, and whether there are other writers.
+    Locked(Option<u64>, bool),
+    /// With that place, and the version in which its statement was found valid.
+    PredicateLocked(u64, Version),
     /// With the snapshot that it may move to, if that is newer.
     Acquired(Option<Snapshot>, rows::GrantedLocks),
     Missing(PageNo, Version, Request<Cargo>),
@@ -94,6 +95,12 @@ async fn deliver_in_turns(owner: Arc<Owner>, due: impl Iterator<Item = (Waiter, 
 
 fn deliver(owner: &Arc<Owner>, mut waiter: Waiter, answer: Due) {
     let Waiter { caller, seen, .. } = waiter;
+    let grant = match answer {
+        Due::Locked(Some(count), _) | Due::PredicateLocked(count, _) => {
+            Some(Undelivered::new(owner, caller, count))
+        }
+        _ => None,
+    };
     // All that have such an answer are safe to repeat.
     if !matches!(answer, Due::Verdict(_) | Due::Missing(..)) && !waiter.reply.charge_for_answer() {
         return waiter.reply.refuse(Refusal::NoRoom);
@@ -110,15 +117,18 @@ fn deliver(owner: &Arc<Owner>, mut waiter: Waiter, answer: Due) {
         Due::Missing(page, version, request) => {
             return drop(tokio::spawn(load_and_submit(owner.clone(), page, version, request, waiter)));
         }
-        Due::Locked(has_other_writers) => {
+        Due::Locked(_, has_other_writers) => {
             let validation_mode = owner.validation_mode().filter(|_| has_other_writers);
             return owner.promptly(waiter.reply, async move |owner| {
-                owner.locked(caller, waiter.limits, seen, validation_mode, waiter.is_reclaimable).await
+                let answer =
+                    owner.locked(caller, waiter.limits, seen, validation_mode, waiter.is_reclaimable).await;
+                Undelivered::settle(grant, answer)
             });
         }
-        Due::PredicateLocked(version) => {
-            return owner
-                .promptly(waiter.reply, async move |owner| owner.predicate_locked(caller, version).await);
+        Due::PredicateLocked(_, version) => {
+            return owner.promptly(waiter.reply, async move |owner| {
+                Undelivered::settle(grant, owner.predicate_locked(caller, version).await)
+            });
         }
         Due::Verdict(verdict) => return waiter.reply.send(verdict),
     };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagefold_protocol::Handle;
 
 use super::Owner;
-use super::serial::{Holder, Input};
+use super::serial::{HoldName, Holder, Input};
 use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
 use crate::access::caller::Caller;
@@ -22,7 +22,9 @@ impl Owner {
             Step::Read(read) => self.served.read(caller, read, reply),
             Step::Turn(turn) => work_time.count(|| self.handle_turn(caller, limits, turn, reply)),
             Step::Commit(step) => work_time.count(|| self.handle_commit(caller, limits, step, reply)),
-            Step::Notice(notice) => work_time.count(|| self.handle_notice(caller, notice)),
+            Step::Notice(notice) => {
+                work_time.count(|| self.handle_notice(caller, HoldName::of(caller, &reply), notice))
+            }
         }
     }
 
@@ -117,7 +119,7 @@ impl Owner {
         }
     }
 
-    fn handle_notice(self: &Arc<Self>, caller: Caller, notice: Notice) {
+    fn handle_notice(self: &Arc<Self>, caller: Caller, name: HoldName, notice: Notice) {
         match notice {
             Notice::Renew => {
                 // Or an owner that hears only from the lock's holder would seem to be cut off, and be asked to leave.
@@ -129,9 +131,10 @@ impl Owner {
             Notice::Report(counts) => self.add_report(&counts),
             Notice::GiveUp => self.tell(Input::GiveUp(caller)),
             Notice::PassLock(handle) => self.tell(Input::PassLock(caller, handle)),
+            Notice::LetGo { is_ended } => self.tell(Input::LetGo(name, is_ended)),
             Notice::End { .. } if caller.handle == Handle::PROCESS => self.served.end(caller),
             Notice::End { blamed } => {
-                self.tell(Input::End(caller, blamed));
+                self.tell(Input::End(caller, name, blamed));
                 self.served.end(caller);
                 self.uploads.take(caller);
             }

@@ -8,15 +8,21 @@ use pagefold_protocol::locks::{Hold, Locks, Request};
 use pagefold_sequencer::RESERVATION_TIMEOUT;
 
 use super::Owner;
-use super::serial::holders::{COUNT_BITS, Holds, MarkForEnding, NoteIdle};
+use super::serial::endings::{Ending, OrderEnd, WithdrawOrder};
+use super::serial::holders::{COUNT_BITS, Holds, NoteIdle};
 use super::turns::now;
 use crate::access::caller::Caller;
 
 /// By then a holder has heard, or has lost the lock for its silence.
 const ENDING_TAKES: Duration = RESERVATION_TIMEOUT.saturating_add(Duration::from_secs(2));
 const POLL: Duration = Duration::from_millis(20);
+/// A holder at work hears of an order within this time. Its rollback may come as long before its word that it has obeyed.
+const WORD_TAKES: Duration = Duration::from_secs(1);
+const OVER: &str = "the hold was over before its holder had heard of this, so its transaction may be saved";
 const NOT_ENDED: &str = "this hold can't be ended safely: its statement may have given rows that are not saved \
-    yet, or it is committing, or its libpagefold is of release 0.1.0. End its process to free the lock";
+    yet, or it is committing. End its process to free the lock";
+const UNCONFIRMED: &str = "this hold can't be ended safely, and its transaction may be saved, though it no longer has the \
+    lock. It has finished by itself, or its process is dead, frozen or cut off; one that comes back is told to end";
 
 impl Owner {
     pub async fn answer_about_locks(self: &Arc<Self>, request: Request) -> Result<Locks, Refusal> {
@@ -46,14 +52,12 @@ impl Owner {
     }
 
     /// Notes how long the holder of the exclusive lock has been idle, and says whether it is to give that up.
-    pub(super) fn is_hold_to_end(&self, caller: Caller, idle: Duration) -> bool {
-        let is_too_idle = self.idle_limit().is_some_and(|limit| idle >= limit);
-        let Some((hold, is_marked)) = self.ask(NoteIdle(caller, idle)) else { return false };
-        if is_too_idle && !is_marked {
-            let database = &self.ownership.listing.name;
-            tracing::warn!(%database, "ending {}, which has been idle for longer than idle-lock", describe(&hold));
-        }
-        is_too_idle || is_marked
+    pub(super) fn is_too_idle(&self, caller: Caller, idle: Duration) -> bool {
+        let is_too_idle = |_: &Hold| self.idle_limit().is_some_and(|limit| idle >= limit);
+        let Some(hold) = self.ask(NoteIdle(caller, idle)).filter(is_too_idle) else { return false };
+        let database = &self.ownership.listing.name;
+        tracing::warn!(%database, "ending {}, which has been idle for longer than idle-lock", describe(&hold));
+        true
     }
 
     async fn end_hold(&self, number: u64) -> Result<(), Refusal> {
@@ -61,14 +65,28 @@ impl Owner {
         if number >> COUNT_BITS != self.history.epoch().0 {
             return Err(Refusal::Invalid("the database has changed owners; try again".into()));
         }
-        let until = now() + ENDING_TAKES;
-        while self.ask(MarkForEnding { number, until })? {
-            if now() >= until {
-                return Err(Refusal::Invalid(NOT_ENDED.into()));
+        let (count, began) = (number % (1 << COUNT_BITS), now());
+        let mut last_held = None;
+        loop {
+            let (ending, spent) = (self.ask(OrderEnd(count))?, now() - began);
+            match ending {
+                Ending::Obeyed => return Ok(()),
+                Ending::StillHeld if spent >= ENDING_TAKES => {
+                    self.ask(WithdrawOrder(count));
+                    return Err(Refusal::Invalid(NOT_ENDED.into()));
+                }
+                Ending::StillHeld => last_held = Some(spent),
+                // It is as if the operator had come a moment later.
+                Ending::Gone
+                    if last_held.is_none_or(|held| held < WORD_TAKES && spent >= held + WORD_TAKES) =>
+                {
+                    return Err(Refusal::OutOfRange(OVER.into()));
+                }
+                Ending::Gone if spent >= ENDING_TAKES => return Err(Refusal::Invalid(UNCONFIRMED.into())),
+                Ending::Gone => {}
             }
             tokio::time::sleep(POLL).await;
         }
-        Ok(())
     }
 }
 

@@ -50,10 +50,6 @@ impl Owner {
         course: Option<CourseNo>,
         holder: Holder,
     ) -> Result<Answer, Refusal> {
-        let (claim, idle) = match claim {
-            HeldLock::Endable(name, idle) => (HeldLock::Exclusive(name), Some(idle)),
-            claim => (claim, None),
-        };
         let (outcome, has_returned) = self.ask(Reclaim { caller, claim, course, holder })?;
         if has_returned {
             tracing::info!(database = %self.ownership.listing.name, "a writer has reclaimed its lock");
@@ -61,7 +57,8 @@ impl Owner {
         let answer = match outcome {
             Reclaimed::Invited => return Ok(Answer::NotSaved(self.history.epoch())),
             Reclaimed::Provisional => Err(in_grace()),
-            Reclaimed::Held if idle.is_some_and(|idle| self.is_hold_to_end(caller, idle)) => {
+            Reclaimed::ToEnd => Ok(Answer::Lost(AbortReason::LockLost)),
+            Reclaimed::Held if matches!(claim, HeldLock::Endable(_, idle) if self.is_too_idle(caller, idle)) => {
                 Ok(Answer::Lost(AbortReason::LockLost))
             }
             Reclaimed::Held => Ok(Answer::Reserved(true)),

@@ -62,6 +62,37 @@ impl Drop for Suspension<'_> {
     }
 }
 
+/// A grant whose answer is being put together. If that fails or is cancelled, it is taken back as this is dropped. It would
+/// otherwise keep all writers out for seconds.
+pub(super) struct Undelivered {
+    /// Absent once there is an answer.
+    owner: Option<Arc<Owner>>,
+    caller: Caller,
+    count: u64,
+}
+
+impl Undelivered {
+    pub fn new(owner: &Arc<Owner>, caller: Caller, count: u64) -> Self {
+        Self { owner: Some(owner.clone()), caller, count }
+    }
+
+    pub fn settle(grant: Option<Self>, answer: Result<Answer, Refusal>) -> Result<Answer, Refusal> {
+        if let (Some(mut grant), Ok(_)) = (grant, &answer) {
+            grant.owner = None;
+        }
+        answer
+    }
+}
+
+impl Drop for Undelivered {
+    fn drop(&mut self) {
+        // A panic ends the owner.
+        if let Some(owner) = self.owner.take().filter(|_| !std::thread::panicking()) {
+            owner.tell(Input::TakeBack(self.caller, self.count));
+        }
+    }
+}
+
 impl Owner {
     /// Has a writer wait for the exclusive lock, unless its commit is already sure to be refused.
     pub(super) fn lock(self: &Arc<Self>, request: Request<Cargo>, waiter: Waiter) {

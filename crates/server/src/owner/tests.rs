@@ -18,6 +18,8 @@ use crate::node::tests::start_with_database;
 use crate::request::Step;
 use crate::request::reply::Peer;
 
+mod holds;
+
 /// Does something while the lock of the serial part is held.
 struct UnderTheLock<F>(F);
 

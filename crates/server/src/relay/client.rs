@@ -8,11 +8,11 @@ use pagefold_format::{PageNo, Version};
 use pagefold_protocol::identity::Comparison;
 use pagefold_protocol::transaction::{self, AbortReason, Snapshot};
 use pagefold_protocol::trunk::{self, ClientNo, Up};
-use pagefold_protocol::{Answer, Handle, Refusal, Request, Response};
+use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Request, Response};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::forwarding::{Kept, addressed, precheck, retime};
+use super::forwarding::{Kept, precheck, retime};
 use super::uplink::{Forwarded, HeldRead, Uplink};
 use crate::access::caller::{Caller, PeerId};
 use crate::access::overload::WorkPermit;
@@ -108,13 +108,15 @@ impl Client {
         self.uplink.hold(HeldRead { caller, read, reply }, unsettled);
     }
 
-    /// Passes a step on. `request` is what [`for_owner`](super::for_owner) has made of it.
+    /// Passes a step on. `request` is what [`for_owner`](super::for_owner) has made of it, and `version` is what the
+    /// owner is sure to understand.
     pub fn forward(
         self: &Arc<Self>,
         caller: Caller,
         mut request: transaction::Request,
         step: Step,
         reply: Reply,
+        version: ProtocolVersion,
     ) {
         let Some((step, mut reply)) = self.pass(caller, step, reply) else { return };
         match step {
@@ -127,13 +129,15 @@ impl Client {
             Step::Commit(_) => retime(&mut request, self.uplink.offset()),
             Step::Read(_) | Step::Notice(_) => {}
         }
-        let request = addressed(self.served().listing.id, caller.handle, reply.author.note.take(), request);
+        let (hold, note) = (reply.hold.filter(|_| version >= ProtocolVersion::V8), reply.author.note.take());
+        let request = Request::step(self.served().listing.id, caller.handle, hold, note, request);
         let precheck = precheck(&step, self.served().reader.versions());
         match Kept::of(caller, step) {
             Some(kept) => {
                 self.uplink.forward(request, precheck, Forwarded { client: self.clone(), kept, reply })
             }
-            None => self.uplink.notify(self.number, request),
+            None if request.since() <= version => self.uplink.notify(self.number, request),
+            None => {}
         }
     }
 

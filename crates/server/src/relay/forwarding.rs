@@ -1,6 +1,6 @@
 //! Splitting a request: the owner gets what it needs in order to decide, and what concerns only pages stays here.
 
-use pagefold_format::{DatabaseId, Label, Page, PageNo, PageSet, Version};
+use pagefold_format::{Page, PageNo, PageSet, Version};
 use pagefold_history::Versions;
 use pagefold_protocol::conditions::Conditions;
 use pagefold_protocol::rows::{Acquire, AllocationKind, MOST_NEEDS, MOST_RANGES, Needs};
@@ -94,19 +94,6 @@ pub fn retime(step: &mut Request, offset: StopwatchOffset) {
     }
     if let Request::CommitDated(.., dated) = step {
         *dated = offset.dated(*dated);
-    }
-}
-
-/// A step in its envelope.
-pub fn addressed(
-    database: DatabaseId,
-    handle: Handle,
-    note: Option<Label>,
-    step: Request,
-) -> pagefold_protocol::Request {
-    match note {
-        Some(note) => pagefold_protocol::Request::Noted(database, handle, note, step),
-        None => pagefold_protocol::Request::Transaction(database, handle, step),
     }
 }
 

@@ -69,6 +69,8 @@ pub struct Reply {
     pub grant: Option<Arc<Grant>>,
     /// Whose step it is, if the client has said.
     pub process: Option<ProcessId>,
+    /// Which of its connection's holds the step is for, if the client has said.
+    pub hold: Option<transaction::HoldNo>,
     /// Who is asking, for the commit that the request may make.
     pub author: Author,
     /// And, for a commit, its room in the log.
@@ -101,6 +103,7 @@ impl Reply {
             throttle: None,
             grant: None,
             process: None,
+            hold: None,
             reservation: None,
             expiry: Expiry::NEVER,
             writer_date: None,

@@ -83,6 +83,7 @@ pub enum Notice {
     GiveUp,
     PassLock(Handle),
     End { blamed: Option<PageNo> },
+    LetGo { is_ended: bool },
     Report(StatementCounts),
     Costs(pagefold_protocol::usage::Costs),
 }
@@ -273,6 +274,9 @@ impl Step {
             Request::End { blamed } => {
                 let access = if blamed.is_some() { Access::Write } else { Access::Read };
                 (Self::Notice(Notice::End { blamed }), Profile { access, owed: Owed::ToAnyHolder, ..NOTICE })
+            }
+            Request::LetGo { is_ended } => {
+                (Self::Notice(Notice::LetGo { is_ended }), Profile { owed: Owed::ToAnyHolder, ..NOTICE })
             }
             Request::ReportCosts(costs) => (Self::Notice(Notice::Costs(costs)), Profile::AT_ONCE),
             Request::Report(counts) => (Self::Notice(Notice::Report(counts)), NOTICE),

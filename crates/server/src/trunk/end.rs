@@ -226,6 +226,7 @@ fn database_of(request: &Request) -> Option<DatabaseId> {
     match request {
         Request::Transaction(database, ..)
         | Request::Noted(database, ..)
+        | Request::Named(database, ..)
         | Request::Pin(database, ..)
         | Request::Compare(database, _)
         | Request::CompareVia(database, _) => Some(*database),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Label, Version};
 use pagefold_protocol::admin::Manage;
-use pagefold_protocol::transaction::HeldLock;
+use pagefold_protocol::transaction::{HeldLock, HoldNo};
 use pagefold_protocol::{Answer, Change, Handle, Name, ProtocolVersion, Request, transaction};
 
 pub use self::outcome::{Outcome, Retry};
@@ -68,6 +68,12 @@ pub struct Remote {
     claim: Option<(HeldLock, Weak<Link>)>,
     /// What it shares with the heartbeat while it has that.
     pub hold: Option<Arc<Hold>>,
+    /// The number of its last request for a reservation.
+    last_hold: HoldNo,
+    /// The same, until it has told the owner that this is over.
+    pub(super) open_hold: Option<HoldNo>,
+    /// The last hold of which it has told that, and over which link. That may have lost the message.
+    let_go: Option<(HoldNo, Weak<Link>)>,
     /// Whether its last request met an outage, so that the next has to wait its turn.
     has_met_outage: bool,
     /// The place at the gate of a transaction that is beginning, and why it still waits there.
@@ -104,6 +110,9 @@ impl Remote {
             reservation: Reservation::None,
             claim: None,
             hold: None,
+            last_hold: HoldNo::default(),
+            open_hold: None,
+            let_go: None,
             has_met_outage: false,
             place: None,
             is_for_reader: false,
@@ -359,11 +368,13 @@ impl Remote {
     }
 
     fn tell_as(&mut self, handle: Handle, request: &transaction::Request, departure: Departure) {
-        let request = Request::Transaction(self.route.id, handle, request);
-        if let Some(link) = self.course.current()
-            && request.since() <= link.version
-        {
-            self.traffic.bytes_sent += link.tell(&request, departure).unwrap_or(0) as u64;
+        let (link, hold) = (self.course.current(), self.hold_of(request).filter(|_| handle == self.handle));
+        if let (Some(number), transaction::Request::End { .. }) = (hold, request) {
+            (self.open_hold, self.let_go) =
+                (None, Some((number, link.as_ref().map_or_else(Weak::new, Arc::downgrade))));
+        }
+        if let Some(link) = link {
+            self.traffic.bytes_sent += link.tell_step(self.route.id, handle, hold, request, departure) as u64;
         }
     }
 

@@ -4,10 +4,12 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pagefold_protocol::transaction::{self, HeldLock, SURELY_HELD};
+use pagefold_protocol::Request;
+use pagefold_protocol::transaction::{self, HeldLock, HoldNo, SURELY_HELD};
 
-use super::Remote;
+use super::{Outcome, Remote};
 use crate::Error;
+use crate::net::Deadline;
 use crate::net::heartbeat::{Beat, KeptLock};
 use crate::net::link::Link;
 use crate::net::offer::Offer;
@@ -48,12 +50,43 @@ impl Remote {
         Ok(())
     }
 
+    /// Comes before each try of a request for a reservation. Whatever an earlier one has been granted is given up.
+    pub fn name_next_hold(&mut self) {
+        self.last_hold = self.last_hold.next();
+        self.open_hold = Some(self.last_hold);
+    }
+
+    /// The hold that a step is for.
+    pub(super) fn hold_of(&self, step: &transaction::Request) -> Option<HoldNo> {
+        use transaction::Request::*;
+        self.open_hold.filter(|_| match step {
+            Lock { .. } | LockFor { .. } | PredicateLock(_) | ConvertLock { .. } => true,
+            Reclaim(_) | ReclaimOn(..) | End { .. } => true,
+            step => step.may_commit() && self.claim.is_some(),
+        })
+    }
+
+    /// A request with the name of that hold, if it is for one.
+    pub(super) fn named<'a>(
+        &self,
+        request: &Request<&'a transaction::Request>,
+    ) -> Option<Request<&'a transaction::Request>> {
+        let (step, note) = match request {
+            Request::Transaction(.., step) => (*step, None),
+            Request::Noted(.., note, step) => (*step, Some(note)),
+            _ => return None,
+        };
+        Some(Request::Named(self.route.id, self.handle, self.hold_of(step)?, note.cloned(), step))
+    }
+
     /// Until the same, watches the owner of the lock that is being kept, and reclaims the lock over any new link. A
     /// predicate lock comes with the request that has got it.
     pub fn keep_reclaiming(&mut self, claim: HeldLock, description: Option<transaction::Request>) {
         let (network, description) = (Arc::downgrade(&self.network), description.map(Arc::new));
         let hold = self.hold.insert(Arc::default()).clone();
-        self.network.heartbeat.watch(self.handle, KeptLock { network, claim, description, hold });
+        self.network
+            .heartbeat
+            .watch(self.handle, KeptLock { network, claim, number: self.open_hold, description, hold });
         // The link that brought the grant may have been replaced since, so the next request reclaims in any case.
         self.claim = Some((claim, Weak::new()));
     }
@@ -150,7 +183,37 @@ impl Remote {
     }
 
     fn has_lock(&mut self, claim: HeldLock) -> Result<bool, Error> {
-        Ok(matches!(self.ask(&self.course.reclaim(claim))?, transaction::Answer::Reserved(true)))
+        let answer = self.ask(&self.claim_for(claim))?;
+        self.obey(&answer);
+        self.check_hold().map(|()| matches!(answer, transaction::Answer::Reserved(true)))
+    }
+
+    /// Learns whether its hold is to be ended, if the heartbeat has had no word for a while, as when the process was frozen.
+    /// Otherwise it could commit before it has heard. It does not wait for an owner that is away.
+    pub fn look_for_end(&mut self) {
+        if let Some(&(claim, _)) = self.claim.as_ref()
+            && self.hold.as_ref().is_some_and(|hold| hold.is_endable())
+            && self.network.heartbeat.unconfirmed(self.handle) >= SURELY_HELD
+            && let Outcome::Answered(answer) =
+                self.ask_once(&self.claim_for(claim), &mut Deadline::after(SURELY_HELD))
+        {
+            self.obey(&answer);
+        }
+    }
+
+    fn claim_for(&self, claim: HeldLock) -> transaction::Request {
+        self.course.reclaim(match claim {
+            HeldLock::Exclusive(name) if self.hold.as_ref().is_some_and(|hold| hold.is_endable()) => {
+                HeldLock::Endable(name, Duration::ZERO)
+            }
+            claim => claim,
+        })
+    }
+
+    fn obey(&self, answer_to_claim: &transaction::Answer) {
+        if let (transaction::Answer::Lost(_), Some(hold)) = (answer_to_claim, &self.hold) {
+            self.network.heartbeat.end_hold(self.handle, hold, &self.course);
+        }
     }
 
     /// Until the same, tells the owner that the process is alive. If that fails, it is only taken for a frozen one.

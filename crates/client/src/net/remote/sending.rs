@@ -97,7 +97,8 @@ impl Remote {
             ready!(self.await_turn(&way, deadline))?;
         }
         let read = read.filter(|_| way.via.is_some()).map(|it| Box::new(it.clone()));
-        let mut call = self.send_over(way, request)?;
+        let named = self.named(request).filter(|_| way.link.takes_names());
+        let mut call = self.send_over(way, named.as_ref().unwrap_or(request))?;
         call.read = read;
         if let (Some(via), Request::Transaction(.., step)) = (&mut call.via, request) {
             via.asks_for_turn = self.asks_for_turn(step);
@@ -227,6 +228,10 @@ impl Remote {
             Some(way) => way,
             None => ready!(self.way_to_owner(deadline))?,
         };
+        if let Some((number, _)) = self.let_go.take_if(|(_, told)| told.as_ptr() != Arc::as_ptr(&way.link)) {
+            let again = transaction::Request::LetGo { is_ended: false };
+            way.link.tell_step(self.route.id, self.handle, Some(number), &again, Departure::WithNext);
+        }
         if let Some((claim, last)) = &mut self.claim
             && !std::mem::replace(last, Arc::downgrade(&way.link)).ptr_eq(last)
         {

@@ -3,28 +3,16 @@
 //! Without relays that is the newest. With them a process has several links at once, and may turn to an older one. It
 //! numbers those turns.
 
-use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use pagefold_protocol::Handle;
-use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::transaction::CourseNo;
 
-use crate::access::caller::{Caller, PeerId};
-
-/// Longer than a claim can lie in a relay, since a silent trunk is closed.
-const REMEMBERED_FOR: Duration = Duration::from_secs(10);
-/// Beyond so many connections, a late claim can move a reservation until its holder's next heartbeat.
-const MOST_REMEMBERED: usize = 16_384;
-
-type Connection = (Option<[u8; 16]>, Handle);
+use super::recent::{Connection, Recent};
+use crate::access::caller::PeerId;
 
 /// The latest course of each connection that has lately made a claim.
 #[derive(Default)]
-pub struct Courses {
-    latest: HashMap<Connection, ((CourseNo, PeerId), Instant)>,
-    next_sweep: Option<Instant>,
-}
+pub struct Courses(Recent<(CourseNo, PeerId)>);
 
 /// What is known of the link over which a claim has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,24 +37,14 @@ impl LinkOrder {
 impl Courses {
     pub fn note(
         &mut self,
-        process: Option<ProcessId>,
-        caller: Caller,
+        connection: Connection,
+        link: PeerId,
         course: Option<CourseNo>,
         now: Instant,
     ) -> LinkOrder {
-        let Some(course) = course else { return LinkOrder::Unnumbered };
-        if self.next_sweep.is_none_or(|due| now >= due) {
-            self.next_sweep = Some(now + REMEMBERED_FOR);
-            self.latest.retain(|_, (_, heard)| now < *heard + REMEMBERED_FOR);
-        }
         // On one course, a link that is reset gives way to a newer.
-        let (connection, place) = ((process.map(|it| it.0), caller.handle), (course, caller.peer));
-        match self.latest.get(&connection) {
-            Some((latest, _)) if place < *latest => return LinkOrder::Left,
-            None if self.latest.len() >= MOST_REMEMBERED => {}
-            _ => _ = self.latest.insert(connection, (place, now)),
-        }
-        LinkOrder::Latest
+        let Some(place) = course.map(|course| (course, link)) else { return LinkOrder::Unnumbered };
+        if self.0.raise(connection, place, now) == place { LinkOrder::Latest } else { LinkOrder::Left }
     }
 }
 
@@ -87,8 +65,8 @@ mod tests {
             (2, 3, Left),
             (3, 5, Latest),
         ] {
-            let caller = Caller { peer: PeerId(link), handle: Handle(1) };
-            assert_eq!(courses.note(None, caller, Some(CourseNo(course)), now), order);
+            let connection = Connection::new(None, pagefold_protocol::Handle(1));
+            assert_eq!(courses.note(connection, PeerId(link), Some(CourseNo(course)), now), order);
         }
     }
 }

@@ -9,7 +9,7 @@ use pagefold_protocol::rows::{GrantedLocks, Needs};
 use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Want};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Position, Request};
 
-use super::{Holder, State, Visit};
+use super::{HoldName, Holder, State, Visit};
 use crate::access::authorization::allow_reservation;
 use crate::access::limits::too_large;
 use crate::access::throttle::{Throttle, measure};
@@ -244,37 +244,45 @@ impl Decider<'_> {
     }
 
     fn lock(&mut self, holder: &Waiter) -> Due {
+        let has_other_writers = self.state.sequencer.is_contended(self.now);
+        // One that converts its predicate lock has that hold still, whatever becomes of the answer.
+        if self.state.sequencer.validator().reservations.has_predicate_lock(holder.caller.into()) {
+            return Due::Locked(None, has_other_writers);
+        }
         match self.admit_holder(holder) {
-            Ok(()) => Due::Locked(self.state.sequencer.is_contended(self.now)),
-            Err(denial) => self.take_back(holder, Err(denial)),
+            Ok(count) => Due::Locked(Some(count), has_other_writers),
+            Err(refusal) => self.take_back(holder, refusal),
         }
     }
 
     fn predicate_lock(&mut self, holder: &Waiter) -> Due {
-        if let Err(denial) = self.admit_holder(holder) {
-            return self.take_back(holder, Err(denial));
-        }
+        let count = match self.admit_holder(holder) {
+            Ok(count) => count,
+            Err(refusal) => return self.take_back(holder, refusal),
+        };
         // Its margin is added to the file's length, free pages and all.
         if self.state.sequencer.validator().shape().file_size() > holder.limits.database_size {
-            return self.take_back(holder, Ok(Answer::Lost(AbortReason::NoTurn)));
+            return self.take_back(holder, None);
         }
         self.hurry(Urgency::Usual);
-        Due::PredicateLocked(self.state.sequencer.validator().head())
+        Due::PredicateLocked(count, self.state.sequencer.validator().head())
     }
 
-    /// Notes who has been granted a reservation. Fails if its token would not last for that.
-    fn admit_holder(&mut self, holder: &Waiter) -> Result<(), Refusal> {
-        self.state.holders.note(holder.caller, Holder::asking(&holder.reply), self.now);
-        holder
-            .reply
-            .grant
-            .as_deref()
-            .map_or(Ok(()), |grant| allow_reservation(grant, self.owner.history.times().date()))
+    /// Notes who has been granted a reservation, and returns its place among the grants. Fails if its connection has gone on
+    /// without it, or with the refusal if its token would not last for that.
+    fn admit_holder(&mut self, holder: &Waiter) -> Result<u64, Option<Refusal>> {
+        if !self.state.is_live(HoldName::of(holder.caller, &holder.reply), self.now) {
+            return Err(None);
+        }
+        if let Some(grant) = &holder.reply.grant {
+            allow_reservation(grant, self.owner.history.times().date())?;
+        }
+        Ok(self.state.holders.note(holder.caller, Holder::asking(&holder.reply), self.now))
     }
 
     /// Ends a reservation that has only just been granted.
-    fn take_back(&mut self, holder: &Waiter, verdict: Result<Answer, Refusal>) -> Due {
+    fn take_back(&mut self, holder: &Waiter, refusal: Option<Refusal>) -> Due {
         self.state.sequencer.end(holder.caller.into(), None, self.now);
-        Due::Verdict(verdict)
+        Due::Verdict(refusal.map_or(Ok(Answer::Lost(AbortReason::NoTurn)), Err))
     }
 }

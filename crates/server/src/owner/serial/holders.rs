@@ -5,11 +5,14 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use pagefold_access::Grant;
+use pagefold_protocol::Handle;
 use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::locks::{Hold, Locks};
+use pagefold_protocol::transaction::HoldNo;
 use pagefold_sequencer::{Sequencer, WriterId};
 
-use super::{Question, Visit};
+use super::recent::Connection;
+use super::{HoldName, Question, Visit};
 use crate::access::caller::Caller;
 use crate::access::throttle::Throttle;
 use crate::request::reply::{Peer, Reply};
@@ -25,7 +28,8 @@ pub struct Holders {
 
 #[derive(Clone, Default)]
 pub struct Holder {
-    pub process: Option<ProcessId>,
+    process: Option<ProcessId>,
+    number: Option<HoldNo>,
     /// Its tenant's. While that is held back, a renewal may lie unread behind large requests, and so silence says nothing.
     throttle: Option<Arc<Throttle>>,
     grant: Option<Arc<Grant>>,
@@ -37,32 +41,35 @@ struct Held {
     count: u64,
     since: Instant,
     idle: Option<Duration>,
-    /// An operator waits for its end until then.
-    marked_until: Option<Instant>,
 }
 
 impl Holder {
     pub fn asking(reply: &Reply) -> Self {
         let (throttle, grant) = (reply.throttle.clone(), reply.grant.clone());
-        Self { process: reply.process, throttle, grant, peer: Some(reply.weak_peer()) }
+        Self { process: reply.process, number: reply.hold, throttle, grant, peer: Some(reply.weak_peer()) }
+    }
+
+    pub fn name(&self, handle: Handle) -> HoldName {
+        HoldName { connection: Connection::new(self.process, handle), number: self.number }
     }
 }
 
 impl Holders {
-    /// A caller has been granted a reservation.
-    pub fn note(&mut self, caller: Caller, holder: Holder, now: Instant) {
+    /// A caller has been granted a reservation. Returns its place among the grants.
+    pub fn note(&mut self, caller: Caller, holder: Holder, now: Instant) -> u64 {
         self.count = (self.count + 1) % (1 << COUNT_BITS);
-        self.held.insert(
-            caller.into(),
-            Held { holder, count: self.count, since: now, idle: None, marked_until: None },
-        );
+        self.held.insert(caller.into(), Held { holder, count: self.count, since: now, idle: None });
+        self.count
     }
 
     /// It has shown itself, with a reservation that it may have from another owner.
     pub fn note_return(&mut self, caller: Caller, holder: Holder, now: Instant) {
         match self.held.get_mut(&caller.into()) {
-            Some(held) => (held.holder, held.idle) = (holder, None),
-            None => self.note(caller, holder, now),
+            Some(held) => {
+                (held.holder, held.idle) =
+                    (Holder { number: holder.number.or(held.holder.number), ..holder }, None)
+            }
+            None => _ = self.note(caller, holder, now),
         }
     }
 
@@ -72,8 +79,9 @@ impl Holders {
         self.held.extend(held.map(|held| (new.into(), held)));
     }
 
-    pub fn process_of(&self, holder: WriterId) -> Option<ProcessId> {
-        self.held.get(&holder)?.holder.process
+    /// The name of a writer's last reservation, and its place among the grants.
+    pub fn name_of(&self, id: WriterId) -> Option<(HoldName, u64)> {
+        self.held.get(&id).map(|held| (held.holder.name(Handle(id.handle)), held.count))
     }
 
     /// Renews the reservations of those who may not be heard, and forgets those who have none.
@@ -118,34 +126,15 @@ impl Question for Holds {
     }
 }
 
-/// Has a hold's process told to end it, if it asks in time. Is that hold still there?
-pub struct MarkForEnding {
-    pub number: u64,
-    pub until: Instant,
-}
-
-impl Question for MarkForEnding {
-    type Answer = Result<bool, pagefold_protocol::Refusal>;
-
-    fn answer(self, visit: &mut Visit) -> Self::Answer {
-        let (state, count) = (visit.state.serving()?, self.number % (1 << COUNT_BITS));
-        let mut holds = state.holders.held.iter_mut();
-        let found = holds.find(|(id, held)| held.count == count && state.sequencer.has_reservation(**id));
-        Ok(found.map(|(_, held)| held.marked_until = Some(self.until)).is_some())
-    }
-}
-
-/// A holder has been idle for so long. What is its hold, and does an operator wait for its end?
+/// A holder has been idle for so long. What is its hold?
 pub struct NoteIdle(pub Caller, pub Duration);
 
 impl Question for NoteIdle {
-    type Answer = Option<(Hold, bool)>;
+    type Answer = Option<Hold>;
 
     fn answer(self, visit: &mut Visit) -> Self::Answer {
-        let held = visit.state.holders.held.get_mut(&self.0.into())?;
-        held.idle = Some(self.1);
-        let is_marked = held.marked_until.is_some_and(|until| visit.now < until);
-        Some((visit.hold_of(self.0.into())?, is_marked))
+        visit.state.holders.held.get_mut(&self.0.into())?.idle = Some(self.1);
+        visit.hold_of(self.0.into())
     }
 }
 
@@ -154,7 +143,6 @@ mod tests {
     use std::time::Duration;
 
     use pagefold_format::{Page, PageNo, PageSet, Shape, Version};
-    use pagefold_protocol::Handle;
     use pagefold_sequencer::{Past, RESERVATION_TIMEOUT, Request, Validator};
 
     use super::*;

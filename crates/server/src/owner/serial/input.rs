@@ -8,7 +8,7 @@ use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::Request;
 
 use super::pending::PendingCommits;
-use super::{Item, Phase, Question, State, Submission, Visit};
+use super::{HoldName, Item, Phase, Question, State, Submission, Visit};
 use crate::access::caller::{Caller, PeerId};
 
 /// So many barred ids take too little memory to be worth a new epoch.
@@ -25,7 +25,11 @@ pub enum Input {
     /// It gives the exclusive lock up, for another connection of its process.
     PassLock(Caller, Handle),
     /// Its transaction has ended, and perhaps blames a tree.
-    End(Caller, Option<PageNo>),
+    End(Caller, HoldName, Option<PageNo>),
+    /// It gives one hold up, and says whether that is because it has been ended.
+    LetGo(HoldName, bool),
+    /// It has not been told of the grant with this place, and will never claim that.
+    TakeBack(Caller, u64),
     /// It can't commit, as was found while its answer was being put together.
     Lose(Caller, AbortReason),
     /// Its deferred request for this snapshot may now be judged.
@@ -80,7 +84,22 @@ impl Question for Input {
             Self::PassLock(caller, handle) => visit.after_request_of(caller, |state, now| {
                 state.sequencer.pass_lock(caller.into(), Caller { handle, ..caller }.into(), now)
             }),
-            Self::End(caller, blamed) => visit.end(caller, blamed),
+            Self::End(caller, name, blamed) => visit.end(caller, name, blamed),
+            Self::LetGo(name, is_ended) => {
+                if is_ended {
+                    state.endings.note_obeyed(name);
+                }
+                visit.let_go(name);
+            }
+            Self::TakeBack(caller, count) => {
+                let id = caller.into();
+                if state.sequencer.has_reservation(id)
+                    && state.holders.name_of(id).is_some_and(|it| it.1 == count)
+                {
+                    state.release(id, now);
+                    visit.proceed();
+                }
+            }
             Self::Lose(caller, reason) => {
                 state.sequencer.lose(caller.into(), reason, now);
                 visit.proceed();
@@ -146,14 +165,16 @@ impl Visit<'_> {
         self.proceed();
     }
 
-    fn end(&mut self, caller: Caller, blamed: Option<PageNo>) {
+    fn end(&mut self, caller: Caller, name: HoldName, blamed: Option<PageNo>) {
         for (_, waiter) in self.owner.serial.deferred.remove(|(_, waiter)| waiter.caller == caller) {
             waiter.reply.answer(Answer::Lost(AbortReason::NoTurn));
         }
         self.after_request_of(caller, |state, now| {
-            state.lock_recovery.note_release(caller);
+            state.note_farewell(caller, name);
+            state.lock_recovery.note_release(caller.into());
             state.sequencer.end(caller.into(), blamed, now);
         });
+        self.let_go(name);
     }
 
     fn disconnect(&mut self, peer: PeerId) {

@@ -7,7 +7,7 @@ use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{AbortReason, Answer, WriterHints};
 use pagefold_sequencer::Request;
 
-use super::{Item, Phase, State, Submission, Visit, in_grace};
+use super::{HoldName, Item, Phase, State, Submission, Visit, in_grace};
 use crate::access::throttle::measure;
 use crate::metrics::stages::Stage;
 use crate::owner::turns::{InMemory, moving, now};
@@ -51,10 +51,18 @@ impl Visit<'_> {
 
     /// Gives the sequencer a request, unless this owner can't take it.
     fn accept(&mut self, request: Request<Cargo>, waiter: Waiter) {
-        let (state, owner, now) = (&mut *self.state, self.owner, self.now);
-        if state.phase != Phase::Serving {
+        if self.state.phase != Phase::Serving {
             return waiter.reply.refuse(Refusal::NotOwner);
         }
+        let name = HoldName::of(waiter.caller, &waiter.reply);
+        match &request {
+            Request::Commit(_, cargo) if self.state.barred.contains(&cargo.id) => {}
+            Request::Commit(..) => self.follow_commit(waiter.caller, name),
+            // It has been overtaken, and nobody waits for its answer.
+            _ if !self.advance_to(name) => return waiter.reply.answer(Answer::Lost(AbortReason::NoTurn)),
+            _ => {}
+        }
+        let (state, owner, now) = (&mut *self.state, self.owner, self.now);
         if state.is_closing
             && matches!(
                 request,

@@ -1,7 +1,7 @@
 //! Keeping reservations through a new link or a failover, with no durable write for each transaction.
 //!
-//! A holder *reclaims* its reservation over each new link. An owner that has it under an earlier link moves it. `courses` says which
-//! that is.
+//! A holder *reclaims* its reservation over each new link. An owner that has it under an earlier link moves it. `names` says which
+//! hold is meant, and `courses` which link is the earlier.
 //!
 //! The manifest says only that reservations are in use, by holding a random *generation*. An owner that finds one there
 //! lets nobody write during a *grace period*, in which the holders find it.
@@ -20,9 +20,9 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::Version;
 use pagefold_history::IdLock;
+use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::PredicateLock;
 use pagefold_protocol::transaction::{CourseNo, HeldLock, LockName, SURELY_HELD};
-use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
 use super::courses::{Courses, LinkOrder};
@@ -158,8 +158,22 @@ impl LockRecovery {
     }
 
     /// A writer has said that it holds nothing any more.
-    pub fn note_release(&mut self, caller: Caller) {
-        self.last_grant.take_if(|grant| grant.holder == Some(caller));
+    pub fn note_release(&mut self, id: WriterId) {
+        self.last_grant.take_if(|grant| grant.holder.map(WriterId::from) == Some(id));
+    }
+
+    /// A writer's reservation has gone to another link.
+    pub fn note_transfer(&mut self, old: WriterId, new: Caller) {
+        if let Some(Grant { holder: Some(holder), .. }) = &mut self.last_grant
+            && WriterId::from(*holder) == old
+        {
+            *holder = new;
+        }
+        if let Some(Grace { restored, .. }) = &mut self.grace
+            && let Some(confirmed) = restored.remove(&old)
+        {
+            restored.insert(new.into(), confirmed);
+        }
     }
 
     pub fn note_stored(&mut self, generation: u64) {
@@ -188,33 +202,16 @@ impl LockRecovery {
         self.is_in_grace(now) && self.is_last_name(name)
     }
 
-    /// The writer that has the reservation which a caller claims, if that is the caller itself over an earlier link.
-    fn earlier_self<T, C>(
-        &self,
-        caller: Caller,
-        order: LinkOrder,
-        claim: HeldLock,
-        sequencer: &Sequencer<T, C>,
-        is_of_its_process: impl Fn(WriterId) -> bool,
-    ) -> Option<WriterId> {
-        let (new, reservations) = (WriterId::from(caller), &sequencer.validator().reservations);
-        let is_named = |old: WriterId| match claim {
+    /// Whether a claim is for the kind of reservation that a writer has, and for its very lock if that is the exclusive one.
+    fn is_claim_to<T, C>(&self, claim: HeldLock, holder: WriterId, sequencer: &Sequencer<T, C>) -> bool {
+        match claim {
             HeldLock::Nothing => false,
-            HeldLock::Predicate { .. } => reservations.has_predicate_lock(old),
+            HeldLock::Predicate { .. } => sequencer.validator().reservations.has_predicate_lock(holder),
             HeldLock::Exclusive(name) | HeldLock::Endable(name, _) => {
                 self.is_last_name(name)
-                    && self.last_grant.and_then(|grant| grant.holder).map(WriterId::from) == Some(old)
+                    && self.last_grant.and_then(|grant| grant.holder).map(WriterId::from) == Some(holder)
             }
-        };
-        // Clients that have not introduced themselves all count as one process. Of those, only a random handle is proof enough while the older link still seems sound.
-        let is_same = |old: WriterId| {
-            old.handle == new.handle
-                && is_of_its_process(old)
-                && (old.handle >= Handle::LEAST_RANDOM || reservations.has_lost_link(old))
-        };
-        reservations
-            .holders()
-            .find(|old| order.follows(old.link, new.link) && is_same(*old) && is_named(*old))
+        }
     }
 
     /// Notes a reservation that was granted at `version`, with its holder if it is the exclusive lock. Returns its
@@ -345,6 +342,8 @@ pub enum Reclaimed {
     Provisional,
     Held,
     NotHeld,
+    /// An operator wants its hold ended, be that one which has lapsed.
+    ToEnd,
 }
 
 impl Question for Reclaim {
@@ -356,10 +355,15 @@ impl Question for Reclaim {
         visit.state.serving()?;
         let unconfirmed =
             if let HeldLock::Predicate { unconfirmed } = claim { Some(unconfirmed) } else { None };
-        let order = visit.state.lock_recovery.courses.note(holder.process, caller, course, now);
+        let name = holder.name(caller.handle);
+        if !visit.advance_to(name) {
+            return Ok((Reclaimed::NotHeld, false));
+        }
+        let order = visit.state.lock_recovery.courses.note(name.connection, caller.peer, course, now);
         let has_returned = visit.give_back(caller, order, &holder, claim)?;
+        let is_held = visit.state.has_hold(caller, name);
+        let is_to_end = matches!(claim, HeldLock::Endable(..)) && visit.state.passes_order_on(caller, name);
         let State { sequencer, lock_recovery, holders, .. } = &mut *visit.state;
-        let is_held = sequencer.has_reservation(caller.into());
         if !is_held
             && let Some(unconfirmed) = unconfirmed
             && lock_recovery.is_in_grace(now)
@@ -370,6 +374,7 @@ impl Question for Reclaim {
             return Ok((Reclaimed::Invited, false));
         }
         let outcome = match is_held {
+            _ if is_to_end => Reclaimed::ToEnd,
             true if unconfirmed.is_some() && lock_recovery.is_in_grace(now) => Reclaimed::Provisional,
             true => Reclaimed::Held,
             false => Reclaimed::NotHeld,
@@ -450,29 +455,29 @@ impl Visit<'_> {
         holder: &Holder,
         claim: HeldLock,
     ) -> Result<bool, Refusal> {
-        let (State { sequencer, lock_recovery, holders, lapses, .. }, past) =
-            (&mut *self.state, InMemory(self.owner));
-        let is_own = |old| holders.process_of(old) == holder.process;
-        if let Some(old) = lock_recovery.earlier_self(caller, order, claim, sequencer, is_own) {
-            sequencer.transfer_reservation(old, caller.into(), &past, self.now);
-            holders.transfer(old, caller);
-            if let Some(Grace { restored, .. }) = &mut lock_recovery.grace
-                && let Some(confirmed) = restored.remove(&old)
-            {
-                restored.insert(caller.into(), confirmed);
-            }
-        } else if let HeldLock::Exclusive(name) = claim
-            && lock_recovery.accepts(name, self.now)
+        if let Some(old) = self.state.find_hold(holder.name(caller.handle))
+            && order.follows(old.link, caller.peer.0)
+            && self.state.may_move(old)
+            && self.state.lock_recovery.is_claim_to(claim, old, &self.state.sequencer)
         {
-            sequencer.restore_lock(caller.into(), &past, self.now).map_err(|_| moving())?;
-            lapses.forget_restored();
-        } else {
-            return Ok(false);
+            self.move_hold(old, caller);
+            return Ok(true);
         }
-        if let HeldLock::Exclusive(name) = claim {
-            lock_recovery.note_reclaim(caller, name.version);
+        let State { sequencer, lock_recovery, holders, lapses, .. } = &mut *self.state;
+        match claim {
+            HeldLock::Exclusive(name) | HeldLock::Endable(name, _)
+                if lock_recovery.accepts(name, self.now) =>
+            {
+                sequencer
+                    .restore_lock(caller.into(), &InMemory(self.owner), self.now)
+                    .map_err(|_| moving())?;
+                lapses.forget_restored();
+                lock_recovery.note_reclaim(caller, name.version);
+                holders.note(caller, holder.clone(), self.now);
+                Ok(true)
+            }
+            _ => Ok(false),
         }
-        Ok(true)
     }
 
     /// Lets the grace period run out, and has the generation removed if no reservation has been out for a while.
@@ -506,6 +511,8 @@ pub fn in_grace() -> Refusal {
 
 #[cfg(test)]
 mod tests {
+    use pagefold_protocol::Handle;
+
     use super::*;
     use crate::access::caller::PeerId;
     use crate::owner::turns::now;
@@ -568,9 +575,9 @@ mod tests {
         let mut recovery = after_failover();
         assert_eq!(recovery.note_grant(Some(caller(1)), Version(6), now()), Some(7));
         assert_eq!(recovery.note_grant(Some(caller(2)), Version(7), now()), Some(7));
-        recovery.note_release(caller(2));
+        recovery.note_release(caller(2).into());
         assert_eq!(recovery.note_grant(Some(caller(3)), Version(7), now()), Some(7));
-        recovery.note_release(caller(2));
+        recovery.note_release(caller(2).into());
         assert_eq!(recovery.note_grant(Some(caller(4)), Version(7), now()), None);
     }
 

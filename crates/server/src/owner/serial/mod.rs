@@ -6,6 +6,7 @@
 
 mod courses;
 mod decisions;
+pub mod endings;
 mod entry;
 pub mod holders;
 mod input;
@@ -15,8 +16,10 @@ mod lapses;
 mod load;
 mod lock;
 mod lock_recovery;
+mod names;
 mod pending;
 pub mod questions;
+mod recent;
 mod status;
 mod submissions;
 
@@ -30,11 +33,12 @@ use pagefold_history::{History, LapseRecord};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::passage::Passage;
-use pagefold_protocol::transaction::Snapshot;
+use pagefold_protocol::transaction::{HoldNo, Snapshot};
 use pagefold_sequencer::{Handover, OrderedPages, Request, Sequencer, Validator};
 use parking_lot::MutexGuard;
 
 pub use self::decisions::{Decided, Wakes};
+use self::endings::Endings;
 use self::entry::{EntryState, PublishedEntry};
 pub use self::holders::Holder;
 use self::holders::Holders;
@@ -49,8 +53,10 @@ pub use self::lock_recovery::{
     EarlierLock, IsInGrace, Naming, NoteGrant, Occasion, Reclaim, Reclaimed, RestorePredicateLock,
     RetireGeneration, TakeInvitation, in_grace,
 };
+pub use self::names::HoldName;
 use self::pending::PendingCommits;
 pub use self::pending::{HistoryMoved, Receipt, Resolve, Saved, TakeBatch};
+use self::recent::Recent;
 pub use self::status::Status;
 use self::submissions::Submissions;
 use super::turns::now;
@@ -114,6 +120,9 @@ struct State {
     sequencer: Sequencer<Waiter, Cargo>,
     kept: KeptMemory,
     holders: Holders,
+    /// The lowest number of each connection's holds that may not be over.
+    first_live: Recent<HoldNo>,
+    endings: Endings,
     entry: EntryState,
     load: Load,
     lock_recovery: LockRecovery,
@@ -201,6 +210,8 @@ impl Serial {
             sequencer,
             kept: KeptMemory::default(),
             holders: Holders::default(),
+            first_live: Recent::default(),
+            endings: Endings::default(),
             entry: EntryState::default(),
             load: Load::new(now(), turns.schedules_at_random),
             lock_recovery: LockRecovery::new(history.lock_generation(), head.version, now()),
