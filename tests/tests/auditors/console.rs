@@ -146,6 +146,21 @@ fn browse_pausing(pagefold: &Pagefold, processes: &str, steps: &str) {
 }
 
 #[test]
+fn an_earlier_page_a_turned_note_and_an_old_badge_do_not_mislead() {
+    let pagefold = Pagefold::serve();
+    let fill = |count| {
+        format!(
+            "WITH RECURSIVE q(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM q LIMIT {count}) INSERT INTO t SELECT i FROM q"
+        )
+    };
+    let (few, more) = (fill(150), fill(600));
+    pagefold
+        .open("shop")
+        .run(&format!("CREATE TABLE t(n); {few}; PRAGMA pagefold_note = 'refund \u{202e}0001'; {more}"));
+    browse(&pagefold, "shorterPast turnedNote datedBadge");
+}
+
+#[test]
 fn what_it_shows_and_saves_is_whole_and_true() {
     let pagefold = Pagefold::serve();
     let wide = Vec::from_iter((0..300).map(|number| format!("c{number}"))).join(", ");

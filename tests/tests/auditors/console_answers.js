@@ -40,6 +40,21 @@ function stepsOn(page, session) {
         '"Change","k","v"', `"deleted","gone","' =1"`, `"updated","NULL","1 → '1'"`, `"updated","long","${long("A")} → ${long("B")}"`,
       ]);
     },
+    async shorterPast() {
+      await open("db=shop&table=t&offset=200", "rows 201 to 300");
+      await page.locator("a[aria-label='Previous version']").click();
+      await see("rows 1 to 100");
+      await open("db=shop&table=t&at=2&offset=200", "rows 1 to 100");
+    },
+    async turnedNote() {
+      await open("db=shop&view=commits", "refund");
+      assert.ok((await texts("td")).includes("refund U+202E0001"));
+      assert.ok((await saved("pagefold.csv")).some((line) => line.includes("refund \u202e0001")));
+    },
+    async datedBadge() {
+      await open("db=shop", "the latest");
+      assert.match((await texts(".badge.good")).join(), /the latest at \d\d:\d\d:\d\d UTC/);
+    },
     async keys() {
       for (const [table, values] of [["t", ["Émile", "1", "1e21", "x'00ff'"]], ["odd", ["1", "2"]]]) {
         await open(`db=shop&table=${table}`, "rows 1 to");

@@ -55,7 +55,7 @@ const momentInput = (name, value) => h("input", { name, value, size: 26, require
 const typedMoment = (text) => text.trim().replace(/^\d{1,3}(,\d{3})+$/, (version) => version.replaceAll(",", ""));
 
 function momentBar(database, { id, commit: { version }, previous, next, head }) {
-  const at = (target) => ({ at: target, older: null });
+  const at = (target) => ({ at: target, older: null, offset: null });
   // A form that fails would put its answer in the page's place, so the version is asked for first.
   const trouble = h("div");
   const onsubmit = (event) => {
@@ -71,7 +71,7 @@ function momentBar(database, { id, commit: { version }, previous, next, head }) 
     button(previous !== null && at(previous), "←", "Previous version"),
     button(version < head && at(next), "→", "Next version"),
     button(at("now"), "Latest"),
-    version < head ? badge("warn", "in the past") : badge("good", "the latest"),
+    version < head ? badge("warn", "in the past") : badge("good", `the latest at ${new Date().toISOString().slice(11, 19)} UTC`),
     spacer(),
     download);
 }
@@ -138,6 +138,7 @@ async function rowsCard(query, name, view, offset) {
     csv: () => query(`SELECT * ${source}`, "all_rows").then(csv),
   };
   const page = await query(`SELECT ${[...key, "*"].join(", ")} ${source} LIMIT ${ROWS_ON_A_PAGE + 1} OFFSET ${offset}`);
+  if (offset > 0 && !page.rows.length) return rowsCard(query, name, view, 0);
   const shown = page.rows.slice(0, ROWS_ON_A_PAGE);
   const rows = shown.map((cells) =>
     h("tr", null, isStored && slim(historyLink(cells)), cells.slice(key.length).map(cell)));

@@ -95,12 +95,24 @@ export function form(submit, ...children) {
   return h("form.row", { onsubmit }, children);
 }
 
+/**
+ * Characters that would show as nothing, pass for a space or reorder the line become their codes, in a box. Those that
+ * ordinary writing needs, such as an emoji's joiners, do so only in a value that has changed.
+ * @param {string} text
+ * @param {boolean} isChanged
+ */
+export function revealed(text, isChanged) {
+  const hidden = isChanged ? /((?![ \n])[\p{Cc}\p{Z}\p{DI}])/u : /((?![\t\r\n])[\p{Cc}\p{Bidi_C}\u200b\ufeff])/u;
+  const code = (/** @type {string} */ part) => `U+${part.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}`;
+  return text.split(hidden).map((part, at) => (at % 2 ? h("span.invisible", { "data-character": part }, code(part)) : part));
+}
+
 export const td = (...children) => h("td", null, children);
 export const slim = (...children) => h("td.slim", null, children);
 // It is sorted and saved as `value`.
 export const numeric = (content, value = content) => h("td.number", { "data-value": value }, typeof content === "number" ? count(content) : content);
 export const bytesCell = (bytes) => numeric(size(bytes), bytes);
-export const orDash = (text) => (text == null ? h("span.quiet.absent", null, "–") : h("bdi", null, text));
+export const orDash = (text) => (text == null ? h("span.quiet.absent", null, "–") : h("bdi", null, revealed(String(text), false)));
 // Who made a commit or an entry of the log. Nothing else may show a subject.
 export const subject = (it) => [orDash(it.subject), it.recovered === true && [" ", h("span.badge.warn", { title: "Only whoever ran the recovery vouches for this." }, "recovered")]];
 

@@ -99,8 +99,11 @@ function heading(text) {
   return h(String(text).startsWith("#") ? "th.number" : "th", null, String(text).replace(/^#/, ""));
 }
 
+/** @type {(node: Node) => string} A hidden character is itself here, and not the code that shows it. */
+const textOf = (node) => (node instanceof HTMLElement ? (node.dataset.character ?? [...node.childNodes].map(textOf).join("")) : (node.textContent ?? ""));
+
 /** @param {HTMLTableCellElement | undefined} cell */
-const valueOf = (cell) => wholeText(cell) ?? cell?.dataset.value ?? cell?.querySelector("time")?.dateTime ?? cell?.textContent ?? "";
+const valueOf = (cell) => wholeText(cell) ?? cell?.dataset.value ?? cell?.querySelector("time")?.dateTime ?? (cell ? textOf(cell) : "");
 
 /** @param {string} text */
 const isNumber = (text) => /^-?\d+(\.\d+)?(e[-+]?\d+)?$/.test(text);

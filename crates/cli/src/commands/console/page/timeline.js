@@ -56,7 +56,7 @@ export function timeline(bars, marks, isZoomed) {
       const [first, last] = dragged(event);
       anchor = null;
       if (first !== last) go({ since: bars[first].start, until: bars[last].end });
-      else if (bars[first].version !== null) go(event.shiftKey ? { view: "compare", from: bars[first].version } : { at: bars[first].version, older: null });
+      else if (bars[first].version !== null) go(event.shiftKey ? { view: "compare", from: bars[first].version } : { at: bars[first].version, older: null, offset: null });
     },
   }, columns, selection, lines);
 

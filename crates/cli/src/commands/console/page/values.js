@@ -1,7 +1,7 @@
 // @ts-check
 // Stored values, on the screen and in CSV. Two that differ must never look alike.
 
-import { h, quiet } from "./parts.js";
+import { h, quiet, revealed } from "./parts.js";
 
 /** @typedef {[string, string, (string | null)?]} Content A kind and a text. If that is cut, the whole follows, or a null if it was not sent. */
 
@@ -26,18 +26,6 @@ export const literal = (text) => `'${text.replaceAll("'", "''")}'`;
  * @param {string} text
  */
 const shown = (kind, text) => (kind === "text" && /^(|NULL|-?inf|-?[\d.]+(e-?\d+)?|x?'.*')$|^\s|\s$/s.test(text) ? literal(text) : text);
-
-/**
- * Characters that would show as nothing, pass for a space or reorder the line become their codes, in a box. Those that
- * ordinary writing needs, such as an emoji's joiners, do so only in a value that has changed.
- * @param {string} text
- * @param {boolean} isChanged
- */
-function revealed(text, isChanged) {
-  const hidden = isChanged ? /((?![ \n])[\p{Cc}\p{Z}\p{DI}])/u : /((?![\t\r\n])[\p{Cc}\p{Bidi_C}\u200b\ufeff])/u;
-  const code = (/** @type {string} */ part) => `U+${part.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}`;
-  return text.split(hidden).map((part, at) => (at % 2 ? h("span.invisible", null, code(part)) : part));
-}
 
 /**
  * @param {Content} content
