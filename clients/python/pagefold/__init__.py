@@ -44,6 +44,8 @@ def uri(name: object, **parameters: object) -> str:
     """The SQLite URI of a database. `at`, a datetime or RFC 3339 text, and `version` open the past."""
     if unknown := parameters.keys() - _PARAMETERS:
         raise TypeError(f"Pagefold takes {', '.join(_PARAMETERS)}, but not {', '.join(unknown)}")
+    if "\0" in str(name):
+        raise ValueError("a database's name can't have a NUL, at which SQLite would end it")
     if isinstance(at := parameters.get("at"), datetime):
         parameters["at"] = at.astimezone().isoformat()
     given = {key: value for key, value in parameters.items() if value is not None}

@@ -72,7 +72,7 @@ pub fn database(text: &str) -> Option<String> {
     (serial.parse::<u64>().is_ok() && !name.contains('/')).then(|| name.replace(SLASH, "/"))
 }
 
-/// The same, but any other name stands for itself.
+/// The same for a whole alias. Any other name stands for itself, since a tenant may have picked one such as `ann~1`.
 pub fn or_name(text: &str) -> String {
-    database(text).unwrap_or_else(|| text.into())
+    database(text).filter(|_| is_in(text.as_bytes())).unwrap_or_else(|| text.into())
 }
