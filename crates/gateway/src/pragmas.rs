@@ -1,12 +1,13 @@
-//! The settings of a connection that a transaction can change, and that its rollback does not put back.
+//! The settings of a connection that a transaction or its end can change, and that its rollback does not put back.
 
 use rusqlite::types::Value;
 use rusqlite::{Connection, Result};
 
 /// Each with what asks for it, if its name alone does not.
-const LASTING: [(&str, Option<&str>); 7] = [
+const LASTING: [(&str, Option<&str>); 8] = [
     ("busy_timeout", None),
     ("case_sensitive_like", Some("SELECT 'a' NOT LIKE 'A'")),
+    ("defer_foreign_keys", None),
     ("ignore_check_constraints", None),
     ("legacy_alter_table", None),
     ("pagefold_note", None),
