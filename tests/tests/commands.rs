@@ -440,7 +440,7 @@ fn a_migration_is_applied_to_each_matching_database_whole_or_not_at_all() {
 }
 
 #[test]
-fn a_migration_may_have_its_own_transactions_and_has_sqlites_default_for_foreign_keys() {
+fn a_migration_may_have_its_own_transactions_and_its_own_choice_of_foreign_keys() {
     let pagefold = Pagefold::serve();
     let db = pagefold.open("shop");
     db.run(
@@ -449,7 +449,8 @@ fn a_migration_may_have_its_own_transactions_and_has_sqlites_default_for_foreign
     );
     let apply = |script: &str| {
         fs::write(pagefold.path("up.sql"), script).unwrap();
-        let result = pagefold.client(binary()).args(["sql", "shop", "up.sql"]).output().unwrap();
+        let result =
+            pagefold.client(binary()).args(["sql", "shop", "up.sql", "--foreign-keys=off"]).output().unwrap();
         (result.status.success(), db.text("SELECT group_concat(id) FROM child"))
     };
     assert_eq!(apply("DELETE FROM parent WHERE id = 1"), (true, "1,2,3".into()));
@@ -507,7 +508,8 @@ fn a_migration_leaves_foreign_keys_as_the_same_file_would_on_sqlite() {
         let before = file.text(rows);
         let expected = file.execute_batch(script).map_or((false, before), |()| (true, file.text(rows)));
         fs::write(pagefold.path("up.sql"), script).unwrap();
-        let result = pagefold.client(binary()).args(["sql", &name, "up.sql"]).output().unwrap();
+        let result =
+            pagefold.client(binary()).args(["sql", &name, "up.sql", "--foreign-keys=off"]).output().unwrap();
         assert_eq!((result.status.success(), pagefold.open(&name).text(rows)), expected, "{script}");
     }
 }

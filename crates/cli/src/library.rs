@@ -49,6 +49,7 @@ functions! {
     sqlite3_auto_extension(*const c_void) -> c_int;
     sqlite3_bind_parameter_count(Handle) -> c_int;
     sqlite3_busy_timeout(Handle, c_int) -> c_int;
+    sqlite3_changes64(Handle) -> i64;
     sqlite3_close(Handle) -> c_int;
     sqlite3_column_count(Handle) -> c_int;
     sqlite3_column_name(Handle, c_int) -> Text;
@@ -69,6 +70,7 @@ functions! {
     sqlite3_stmt_isexplain(Handle) -> c_int;
     sqlite3_stmt_readonly(Handle) -> c_int;
     sqlite3_sql(Handle) -> *const c_char;
+    sqlite3_total_changes64(Handle) -> i64;
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -132,13 +134,14 @@ impl Library {
     }
 }
 
-/// SQLite's action code, its two arguments, and the database that it is in.
+/// SQLite's action code, its two arguments, the database that it is in, and the trigger or view that it is for.
 #[derive(Clone, Copy)]
 pub struct Asked<'a> {
     pub action: c_int,
     pub first: Option<&'a str>,
     pub second: Option<&'a str>,
     pub schema: Option<&'a str>,
+    pub trigger: Option<&'a str>,
 }
 
 /// Answers with `SQLITE_OK`, `SQLITE_IGNORE` or `SQLITE_DENY`.
@@ -164,13 +167,13 @@ impl Connection<'_> {
             a: Text,
             b: Text,
             schema: Text,
-            _: Text,
+            trigger: Text,
         ) -> c_int {
             // SAFETY: the connection keeps the closure, and SQLite passes strings or null.
             let (authorize, texts) =
-                unsafe { (&*asked.cast::<Authorize>(), [text(a), text(b), text(schema)]) };
-            let [first, second, schema] = texts.each_ref().map(Option::as_deref);
-            authorize(Asked { action, first, second, schema })
+                unsafe { (&*asked.cast::<Authorize>(), [text(a), text(b), text(schema), text(trigger)]) };
+            let [first, second, schema, trigger] = texts.each_ref().map(Option::as_deref);
+            authorize(Asked { action, first, second, schema, trigger })
         }
         self.asked = authorize.map(Box::new);
         let (callback, asked) = match &self.asked {
@@ -207,6 +210,17 @@ impl Connection<'_> {
     pub fn is_autocommit(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { (self.library.sqlite3_get_autocommit)(self.handle) != 0 }
+    }
+
+    /// How many rows the last write has itself changed, and how many all have, through triggers and foreign keys too.
+    pub fn changes(&self) -> (i64, i64) {
+        // SAFETY: the connection is open.
+        unsafe {
+            (
+                (self.library.sqlite3_changes64)(self.handle),
+                (self.library.sqlite3_total_changes64)(self.handle),
+            )
+        }
     }
 
     /// Whether a deferred foreign key is broken.

@@ -1,5 +1,6 @@
 mod aliases;
 mod attachments;
+mod foreign_keys;
 pub mod online;
 pub mod process;
 mod statements;
@@ -69,6 +70,9 @@ pub struct Engine {
     /// with a computed index or column, which one release can leave corrupt for another [default: the system's libsqlite3.so.0 if that is 3.40 or newer, else built-in]
     #[arg(long, value_name = "LIBRARY")]
     sqlite: Option<String>,
+    /// Whether foreign keys are on as a file begins. Without this, a file is refused if its rows depend on that and it does not say
+    #[arg(long, value_name = "on|off", hide_possible_values = true)]
+    foreign_keys: Option<foreign_keys::Choice>,
     /// An extension with functions, collations or modules that the databases need, such as ./vec0.so. It can be given several times
     #[arg(long, value_name = "FILE")]
     load: Vec<String>,
@@ -99,7 +103,7 @@ impl Engine {
     /// A rehearsal may change no file that it attaches.
     pub fn run(&self, db: &mut Connection, script: &str, is_rehearsal: bool) -> anyhow::Result<Rows> {
         self.extend(db)?;
-        Script::new(self.sqlite.is_some()).run(db, script, Attachments::new(is_rehearsal))
+        Script::new(self.sqlite.is_some()).run(db, script, Attachments::new(is_rehearsal), self.foreign_keys)
     }
 }
 
@@ -184,7 +188,7 @@ pub fn commit(db: &Connection) -> anyhow::Result<()> {
 pub fn open<'a>(library: &'a Library, name: &str, note: &Label) -> anyhow::Result<Connection<'a>> {
     let db = library.open(&format!("file:{name}?vfs=pagefold&mode=rw&writers=one"))?;
     db.set_busy_timeout(BUSY_TIMEOUT_MS);
-    // That is SQLite's default, which some builds change. With it on, DROP TABLE deletes other tables' rows.
+    // That is SQLite's default, which some builds change.
     db.execute("PRAGMA foreign_keys = OFF")?;
     db.execute(&format!("PRAGMA pagefold_note = '{}'", note.as_str().replace('\'', "''")))?;
     Ok(db)

@@ -9,6 +9,7 @@ use anyhow::{anyhow, bail, ensure};
 use rusqlite::ffi;
 
 use super::attachments::{Attachments, ensure_unused, note_own_names};
+use super::foreign_keys::{Choice, Effects, ForeignKeys};
 use super::transactions::{Heard, Transactions};
 use super::{Passing, aliases, execute, explain};
 use crate::computed;
@@ -61,14 +62,17 @@ impl Script {
         db: &mut Connection,
         script: &str,
         attachments: Attachments,
+        foreign_keys: Option<Choice>,
     ) -> anyhow::Result<Rows> {
         let mut nested = (!db.is_autocommit()).then(Transactions::default);
-        let shared = Rc::new(RefCell::new((Heard::default(), Changes::default())));
+        let mut keys = ForeignKeys::new(db, foreign_keys)?;
+        let shared = Rc::new(RefCell::new((Heard::default(), Changes::default(), Effects::default())));
         let (theirs, is_nested) = (shared.clone(), nested.is_some());
         let (refusal, attachments) = (Rc::new(Cell::new(None)), Rc::new(RefCell::new(attachments)));
         let (refused, attached) = (refusal.clone(), attachments.clone());
         db.set_authorizer(Some(Box::new(move |asked| {
-            let (heard, changes) = &mut *theirs.borrow_mut();
+            let (heard, changes, effects) = &mut *theirs.borrow_mut();
+            effects.note(asked);
             changes.note(asked.action, asked.first, asked.second);
             if !is_nested {
                 return ffi::SQLITE_OK;
@@ -77,19 +81,30 @@ impl Script {
             let answer = answer.unwrap_or_else(|| heard.authorize(asked));
             answer.inspect_err(|why| refused.set(Some(*why))).unwrap_or(ffi::SQLITE_DENY)
         })));
-        let mut run = |statement: Result<Statement, _>| {
+        let mut run = |statement: Result<Statement, _>, keys: &mut ForeignKeys| {
             let statement = statement.map_err(|error| explain(db, error))?;
             ensure!(
                 !statement.has_parameters(),
                 "it has a parameter, such as :name or ?, which would be NULL; write the value"
             );
-            let ((heard, changes), writes) = (shared.take(), statement.writes());
+            let ((heard, changes, effects), writes) = (shared.take(), statement.writes());
             if statement.is_explain() {
                 self.finish(db, statement)?;
             } else {
                 ensure_unused(&attachments, db, &statement)?;
-                self.change(db, statement, changes)?;
-                nested.iter_mut().try_for_each(|nested| nested.follow(db, &heard, writes))?;
+                let will_check = keys.will_check(&statement);
+                let is_alone = will_check && db.is_autocommit();
+                is_alone.then(|| execute(db, "BEGIN IMMEDIATE")).transpose()?;
+                keys.run(db, will_check, &effects, || {
+                    self.change(db, statement, changes).map(|()| shared.take().2)
+                })?;
+                is_alone.then(|| execute(db, "COMMIT")).transpose()?;
+                nested
+                    .iter_mut()
+                    .try_for_each(|nested| nested.follow(db, &heard, writes, keys.are_chosen()))?;
+                if nested.as_ref().map_or(db.is_autocommit(), |nested| !nested.is_open()) {
+                    keys.follow(db, &effects)?;
+                }
             }
             note_own_names(&attachments, db)?;
             // Our own statements are heard too, and so is one that is prepared again as it runs.
@@ -98,13 +113,15 @@ impl Script {
         };
         let script = &if is_nested { aliases::set_apart(script) } else { script.into() };
         for (offset, statement) in db.statements(script) {
-            let outcome = run(statement).map_err(|error| refusal.take().map_or(error, |why| anyhow!(why)));
+            let outcome = run(statement, &mut keys);
+            let outcome = outcome
+                .map_err(|error| refusal.take().map_or_else(|| keys.advise(error), |why| anyhow!(why)));
             outcome.map_err(|error| with_line(error, script, offset))?;
         }
         let is_open = nested.map_or(!db.is_autocommit(), |nested| nested.is_open());
         ensure!(!is_open, "the file ends inside a transaction, which was rolled back");
         db.set_authorizer(None);
-        Ok(self.rows)
+        keys.finish(db).map(|()| self.rows)
     }
 
     fn change(&mut self, db: &Connection, statement: Statement, mut changes: Changes) -> anyhow::Result<()> {

@@ -22,7 +22,6 @@ enum Request {
     Savepoint(String),
     Release(String),
     RollbackTo(String),
-    ForeignKeys(String),
 }
 
 impl Heard {
@@ -39,8 +38,9 @@ impl Heard {
                 (Request::Release(name.into()), SQLITE_OK)
             }
             (ffi::SQLITE_SAVEPOINT, _, Some(name)) => (Request::RollbackTo(name.into()), SQLITE_OK),
-            (ffi::SQLITE_PRAGMA, Some(name), Some(value)) if name.eq_ignore_ascii_case("foreign_keys") => {
-                (Request::ForeignKeys(value.into()), SQLITE_IGNORE)
+            // The module `foreign_keys` carries it out.
+            (ffi::SQLITE_PRAGMA, Some(name), Some(_)) if name.eq_ignore_ascii_case("foreign_keys") => {
+                return Ok(SQLITE_IGNORE);
             }
             // SQLite would refuse it inside our transaction, whose commit is durable whatever it says.
             (ffi::SQLITE_PRAGMA, Some(name), Some(_)) if name.eq_ignore_ascii_case("synchronous") => {
@@ -69,7 +69,13 @@ impl Transactions {
     }
 
     /// Follows a statement that has been run, and fails where SQLite would have.
-    pub fn follow(&mut self, db: &Connection, heard: &Heard, writes: bool) -> anyhow::Result<()> {
+    pub fn follow(
+        &mut self,
+        db: &Connection,
+        heard: &Heard,
+        writes: bool,
+        checks_keys: bool,
+    ) -> anyhow::Result<()> {
         let was_open = self.is_open();
         match &heard.request {
             Some(Request::Begin) => {
@@ -84,10 +90,9 @@ impl Transactions {
             Some(Request::Savepoint(name)) => self.savepoints.push(name.clone()),
             Some(Request::Release(name)) => self.savepoints.truncate(self.find(name)?),
             Some(Request::RollbackTo(name)) => self.savepoints.truncate(self.find(name)? + 1),
-            Some(Request::ForeignKeys(value)) if !was_open => db.enforce_foreign_keys(means_on(value)?)?,
-            _ => {}
+            None => {}
         }
-        if !self.is_open() && (was_open || writes || heard.reads) {
+        if checks_keys && !self.is_open() && (was_open || writes || heard.reads) {
             ensure!(!db.has_violations(), "FOREIGN KEY constraint failed");
             db.execute("PRAGMA defer_foreign_keys = OFF")?;
         }
@@ -98,11 +103,4 @@ impl Transactions {
         let found = self.savepoints.iter().rposition(|it| it.eq_ignore_ascii_case(savepoint));
         found.with_context(|| format!("no such savepoint: {savepoint}"))
     }
-}
-
-/// SQLite has its own ideas about values such as `1.5` and `256`.
-fn means_on(value: &str) -> rusqlite::Result<bool> {
-    let scratch = rusqlite::Connection::open_in_memory()?;
-    scratch.pragma_update(None, "foreign_keys", value)?;
-    scratch.pragma_query_value(None, "foreign_keys", |row| row.get(0))
 }
