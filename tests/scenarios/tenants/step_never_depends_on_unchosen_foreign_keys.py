@@ -1,6 +1,6 @@
-"""Random steps delete, replace and rebuild tables that have children, in the words of Prisma, Drizzle, Alembic and sqlx. With no choice,
-`migrate` and `sql` leave the rows that a local file has both with foreign keys on and with them off, or refuse and save nothing.
-With a choice they leave that one's rows. SEED gives other steps.
+"""Random steps delete, replace and rebuild tables that have children, in the words of Prisma, Drizzle, Alembic and sqlx.
+With no choice, `migrate` and `sql` leave the rows that a local file has both with foreign keys on and with them off, or refuse
+and save nothing. With a choice they leave that one's rows. SEED gives other steps.
 """
 
 import os
