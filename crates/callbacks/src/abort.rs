@@ -53,6 +53,8 @@ pub struct Abort {
     pub fatal: Option<Error>,
     /// A failure that the application may not have heard of. It outlasts the transaction.
     unreported: Option<Failure>,
+    /// One that its driver was told of, and may have dropped. A failed transaction tells of that for as long as it is open.
+    droppable: Option<Failure>,
     /// Why a transaction was rolled back, for as long as an empty one may be open in its place.
     emptied: Option<Error>,
     /// Whether no end of that empty transaction has been heard.
@@ -208,7 +210,7 @@ impl Abort {
         }
         match self.emptied.take().filter(|_| !host.autocommit()) {
             Some(reason) => {
-                self.has_refused = true;
+                (self.has_refused, self.droppable) = (true, None);
                 Err(Failure { code: codes::IOERR_LOCK, ..abandoned(&reason) })
             }
             None => Ok(()),
@@ -226,21 +228,42 @@ impl Abort {
         self.unreported = Some(failure);
     }
 
+    /// The same, unless the application first shows that it has heard.
+    pub fn report_unless_heard(&mut self, failure: Failure) {
+        self.droppable = Some(failure);
+    }
+
+    pub fn note_heard(&mut self) {
+        self.droppable = None;
+    }
+
+    /// Whether the open transaction has failed, and the application may have been told so.
+    pub fn refuses_statements(&self) -> bool {
+        self.reason.is_some() && self.wanted.reads || self.emptied.is_some()
+    }
+
     /// What the statements that are running must fail with.
     pub fn unreported(&self, host: Option<&impl HostView>) -> Option<&Failure> {
         let due = || self.interrupted.as_ref().filter(|it| host.is_some_and(|host| it.is_due(host)));
-        self.unreported.as_ref().or_else(|| Some(&due()?.failure))
+        // Some drivers never get over a `BEGIN` that fails.
+        let is_due = |_: &&Failure| {
+            !self.refuses_statements() && !host.is_some_and(|host| host.running().any(StatementView::begins))
+        };
+        self.unreported.as_ref().or_else(|| Some(&due()?.failure)).or(self.droppable.as_ref().filter(is_due))
     }
 
     /// Whether there is any such failure, or an empty transaction to end.
     pub fn has_report(&self) -> bool {
-        self.unreported.is_some() || self.interrupted.is_some() || self.emptied.is_some()
+        self.unreported.is_some()
+            || self.droppable.is_some()
+            || self.interrupted.is_some()
+            || self.emptied.is_some()
     }
 
     pub fn mark_reported(&mut self) {
         // An I/O error also makes SQLite end the empty transaction.
         self.emptied.take_if(|_| self.unreported.as_ref().is_some_and(|it| it.code == codes::IOERR_LOCK));
-        self.unreported = None;
+        (self.unreported, self.droppable) = (None, None);
         self.interrupted = None;
         self.lost = None;
     }
@@ -256,6 +279,7 @@ impl Abort {
         let now = Poison {
             reads: self.wanted.reads
                 || self.unreported.is_some()
+                || self.droppable.is_some()
                 || is_inconsistent
                 || self.applied.reads && self.reason.is_some(),
             writes: self.wanted.writes && !self.is_committing
@@ -321,7 +345,7 @@ impl Abort {
             return None;
         }
         let failure = abandoned(reason);
-        self.has_refused = true;
+        (self.has_refused, self.droppable) = (true, None);
         let may_read = !is(&["begin", "savepoint"]) && !starting.commits();
         self.interrupted = may_read.then(|| Interrupted {
             statement: starting.id(),

@@ -8,6 +8,7 @@
 //! It calls neither SQLite nor the client, and so is tested without either.
 
 mod abort;
+mod answers;
 mod beginner;
 pub mod codes;
 mod cookie;

@@ -20,6 +20,7 @@ use pagefold_transaction::Error;
 use crate::abort::{
     Abort, Recovery, is_making_savepoint, is_releasing_outermost, may_be_flushing, must_forget_savepoints,
 };
+use crate::answers::Answers;
 use crate::beginner::{Beginner, OwnBegin};
 use crate::cookie::{CookieSkew, User};
 use crate::nesting::Nesting;
@@ -58,6 +59,7 @@ pub struct Machine<H: HostView> {
     /// A `BEGIN` or a commit that began unheard in an empty transaction. It must fail, and end that.
     unheard_ending: Option<usize>,
     stalled: Stalled,
+    answers: Answers,
     /// Whether a transaction has met a failure since the application last began one.
     is_rollback_owed: bool,
     /// Who has begun that one.
@@ -130,6 +132,7 @@ impl<H: HostView> Default for Machine<H> {
             relayed_commit: None,
             unheard_ending: None,
             stalled: Stalled::default(),
+            answers: Answers::default(),
             is_rollback_owed: false,
             beginner: Beginner::default(),
             needs_late_rollback: false,
@@ -166,6 +169,7 @@ impl<H: HostView> Machine<H> {
         self.has_told_failure &= !is_first;
         self.has_told_loss &= !is_first;
         self.abort.note_unheard_spell(host);
+        self.answers.catch_up(host);
         let has_failed = self.has_failed();
         match self.has_stand_in(host) {
             true => self.nesting.note_spell_in_stand_in(host),
@@ -193,6 +197,7 @@ impl<H: HostView> Machine<H> {
     /// A statement is starting. If it must not run, this says why, and how to stop it.
     pub fn note_start(&mut self, host: &H, statement: H::Statement<'_>) -> Option<(Failure, Recovery)> {
         self.stepping = Some(statement.id());
+        self.answers.note_start(statement);
         self.is_rollback_owed = self.is_rollback_owed && !(host.autocommit() && statement.begins());
         // Another file could commit before any call to this one that can stop it. And each repeat of a commit that has
         // got as far as the sync leaves a super-journal behind.
@@ -242,6 +247,24 @@ impl<H: HostView> Machine<H> {
         self.has_lost_savepoint |= !host.autocommit() && host.running().any(|it| it.has_verb(&["release"]));
     }
 
+    /// Whether the application is stepping a statement that has given it a row.
+    pub fn is_past_first_row(&self, host: &H) -> bool {
+        self.answers.is_past_first_row(host)
+    }
+
+    /// The driver may drop that failure. Unless the application shows that it has heard, its next use fails too.
+    pub fn note_droppable(&mut self, failure: &Failure, what: &str) {
+        // A conflict is never an I/O error, and a busy error would be retried.
+        let is_conflict = matches!(failure.code & 0xff, codes::BUSY | codes::INTERRUPT);
+        let code = if is_conflict { codes::INTERRUPT } else { codes::IOERR_LOCK };
+        self.abort.report_unless_heard(Failure::new(code, format!("{what}: {}", failure.message)));
+    }
+
+    /// It has shown that, as by asking what went wrong.
+    pub fn note_heard(&mut self) {
+        self.abort.note_heard();
+    }
+
     /// A write is being interrupted since `query_only` can't stop it. SQLite then rolls the whole transaction back.
     pub fn note_interrupted_write(&mut self) {
         self.has_told_loss = true;
@@ -252,8 +275,12 @@ impl<H: HostView> Machine<H> {
         self.abort.is_standing_in() && !host.autocommit()
     }
 
-    /// Whether to end a failed transaction before a `ROLLBACK TO` that might not find its savepoint. That is then a late one.
+    /// Whether to end a failed transaction before a `BEGIN`, which shows that the application is done with it. Or before a
+    /// `ROLLBACK TO` that might not find its savepoint, and is then a late one.
     pub fn ends_before(&self, host: &H, statement: H::Statement<'_>) -> bool {
+        if statement.begins() {
+            return self.abort.refuses_statements() && !host.autocommit() && host.only_running().is_some();
+        }
         (self.has_lost_savepoint && self.abort.reason().is_some() || self.abort.is_standing_in())
             && self.is_rollback_owed
             && !host.autocommit()
@@ -318,6 +345,9 @@ impl<H: HostView> Machine<H> {
     ///
     /// An inner `RELEASE` in that is given a savepoint too. If it failed, Django would roll back and raise nothing.
     pub fn stand_in(&mut self, host: &H, statement: H::Statement<'_>) -> Option<Vec<u8>> {
+        if statement.rolls_back() {
+            self.abort.note_heard();
+        }
         if !host.autocommit() && !self.has_failed() {
             let is_writing = self.is_writing();
             self.nesting.look_for_unheard_opening(|| is_writing || host.has_other_writer());
@@ -424,6 +454,7 @@ impl<H: HostView> Machine<H> {
     pub fn note_end(&mut self, statement: H::Statement<'_>) -> Option<Recovery> {
         // `query_only` fails a module's write with no call to the file.
         let may_be_refused = self.forbids_writes() && statement.writes();
+        self.answers.note_end(statement);
         let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
         self.has_told_failure |= may_be_refused;
         // The application's own write is refused before it has done anything, and so loses no transaction.
@@ -973,14 +1004,6 @@ impl<H: HostView> Machine<H> {
         if self.being_reset(host).next().is_some() || is_predicate_locked || self.commits_for_another(host) {
             let message =
                 format!("a statement that had seemed to succeed failed as it was reset: {}", failure.message);
-            self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
-        }
-    }
-
-    /// The driver may hide that from the application. After a busy error the transaction stays open, and tells of it.
-    pub fn note_hidden_commit(&mut self, failure: &Failure) {
-        if failure.code != codes::BUSY {
-            let message = format!("the last transaction's COMMIT failed: {}", failure.message);
             self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
         }
     }

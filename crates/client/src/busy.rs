@@ -29,6 +29,16 @@ pub trait BusyHandler {
     fn lets_others_run(&self) -> bool {
         false
     }
+
+    /// Whether a commit's error might not be heard, so that it had better outwait a long outage.
+    fn is_patient(&self) -> bool {
+        false
+    }
+}
+
+/// For how long that is done. By default it is ten minutes.
+pub(crate) fn patience(network: &crate::net::Network) -> Duration {
+    network.timeout.saturating_mul(30)
 }
 
 impl<F: FnMut() -> Option<Duration>> BusyHandler for F {

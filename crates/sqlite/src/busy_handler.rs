@@ -49,9 +49,20 @@ pub fn stop_skipping() {
     SKIPPED.set(None);
 }
 
+/// How long a commit waits for an outage to end.
+#[derive(Clone, Copy, Default)]
+pub enum Patience {
+    #[default]
+    Usual,
+    Long,
+    /// It is made by a statement that has given rows.
+    LongUnlessReported,
+}
+
 #[derive(Default)]
 pub struct Waiter {
     pub handler: Handler,
+    pub patience: Patience,
     /// The waiting that has been allowed since [`Waiter::renew`].
     allowed: Duration,
     /// Whether a handler has allowed any of it. One that refuses at once cannot be told from none.
@@ -140,6 +151,14 @@ impl BusyHandler for Waiter {
 
     fn bounds_outages(&self) -> bool {
         true
+    }
+
+    fn is_patient(&self) -> bool {
+        match self.patience {
+            Patience::Usual => false,
+            Patience::Long => true,
+            Patience::LongUnlessReported => !crate::caller::reports_every_row(),
+        }
     }
 
     fn lets_others_run(&self) -> bool {

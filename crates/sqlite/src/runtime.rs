@@ -7,6 +7,9 @@ use std::sync::OnceLock;
 
 use pagefold_callbacks::OwnBegin;
 
+use crate::host::Host;
+use crate::shell;
+
 /// What the driver that has begun a transaction does when that fails.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Habit {
@@ -14,7 +17,9 @@ pub enum Habit {
     Sound,
     /// Knex fulfils `trx.commit()` whatever `COMMIT` says. Our package for Node mends that, and sends another text.
     HidesFailedCommit,
-    /// TypeORM and PHP's PDO believe that they are in the transaction until a `ROLLBACK` has succeeded.
+    /// The `sqlite3` shell's `.import` ignores what `COMMIT` says.
+    Imports,
+    /// TypeORM, JDBC and PHP's PDO believe that they are in the transaction until a `ROLLBACK` has succeeded.
     NeedsLateRollback,
     /// PDO's `beginTransaction` moreover throws until then, and Laravel sends no `ROLLBACK` after a failed `COMMIT`. That
     /// stops a worker for good. Under a web server it costs one request, since PHP then rolls back.
@@ -24,7 +29,7 @@ pub enum Habit {
 }
 
 impl Habit {
-    pub fn of(begin: &[u8]) -> Self {
+    pub fn of(begin: &[u8], host: &Host) -> Self {
         match begin {
             b"BEGIN;" if is_node() => Self::HidesFailedCommit,
             b"BEGIN TRANSACTION" if is_node() => Self::NeedsLateRollback,
@@ -34,6 +39,8 @@ impl Habit {
             b"BEGIN " | b"BEGIN DEFERRED" | b"BEGIN IMMEDIATE" | b"BEGIN EXCLUSIVE" if is_python() => {
                 Self::MayBeginByItself(OwnBegin::BeforeChange)
             }
+            b"begin;" | b"begin immediate;" | b"begin exclusive;" if is_java() => Self::NeedsLateRollback,
+            b"BEGIN" if shell::is_importing(host) => Self::Imports,
             _ => Self::Sound,
         }
     }
@@ -45,7 +52,12 @@ impl Habit {
 
     /// Whether its transactions must write under the lock, so that no conflict fails their `COMMIT`.
     pub fn mishandles_failed_commit(self) -> bool {
-        matches!(self, Self::HidesFailedCommit | Self::NeverBeginsAgain)
+        self.hides_failed_commit() || self == Self::NeverBeginsAgain
+    }
+
+    /// Whether its `COMMIT` must outwait an outage, too.
+    pub fn hides_failed_commit(self) -> bool {
+        matches!(self, Self::HidesFailedCommit | Self::Imports)
     }
 
     pub fn own_begin(self) -> Option<OwnBegin> {
@@ -62,7 +74,12 @@ fn is_php() -> bool {
     has_symbol(&KNOWN, c"zend_execute")
 }
 
-fn is_node() -> bool {
+fn is_java() -> bool {
+    static KNOWN: OnceLock<bool> = OnceLock::new();
+    has_symbol(&KNOWN, c"JNI_CreateJavaVM")
+}
+
+pub fn is_node() -> bool {
     static KNOWN: OnceLock<bool> = OnceLock::new();
     has_symbol(&KNOWN, c"napi_create_function")
 }

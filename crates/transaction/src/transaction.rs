@@ -206,6 +206,13 @@ impl Transaction {
         self.post_commit().is_some()
     }
 
+    /// Whether it has, and some page of its snapshot may differ from the version that it made.
+    pub fn may_refuse_reads(&self) -> bool {
+        self.post_commit().is_some_and(|cursor| {
+            cursor.proof != Proof::SameBytes || cursor.saved.version != self.file.snapshot.version.next()
+        })
+    }
+
     /// Whether it has committed, and the pages in SQLite's cache are not known to have the rows of that version.
     pub fn has_unproved_cache(&self) -> bool {
         self.post_commit().is_some_and(|cursor| cursor.proof == Proof::Nothing)

@@ -227,6 +227,16 @@ impl Connection {
         self.transaction().is_some_and(Transaction::is_post_commit)
     }
 
+    /// Whether it has, and a query could be busy halfway.
+    pub fn may_refuse_reads(&self) -> bool {
+        self.transaction().is_some_and(Transaction::may_refuse_reads)
+    }
+
+    /// For how long to wait out an outage whose error the application might not hear.
+    pub fn patience(&self) -> std::time::Duration {
+        crate::busy::patience(&self.session.process.network)
+    }
+
     /// Whether that page then has another cookie for the schema.
     pub fn has_other_cookie(&self) -> bool {
         self.transaction().is_some_and(Transaction::has_other_cookie)

@@ -20,8 +20,8 @@ use pagefold_transaction::{Conversion, FileState, OnlineChange, Parcel, Plan, Sa
 
 use super::TransactionContext;
 use super::upload::Upload;
-use crate::busy::WaitForRoom;
-use crate::net::{Deadline, Outcome, Retry};
+use crate::busy::{WaitForRoom, patience};
+use crate::net::{Deadline, Network, Outcome, Retry};
 use crate::unsettled::Sent;
 use crate::{At, BusyHandler, Error, Voucher, cache};
 
@@ -39,6 +39,21 @@ struct Attempts {
     wait_for_room: WaitForRoom,
     /// How long the next may take to be ordered.
     life: Duration,
+    /// When the first outage was not over in the usual time.
+    outage: Option<Instant>,
+}
+
+impl Attempts {
+    /// Whether to go on after this error, for a caller who might not hear of it. If so, it has paused.
+    fn outwaits(&mut self, error: &Error, network: &Network, busy_handler: &dyn BusyHandler) -> bool {
+        let goes_on = matches!(error, Error::Unavailable(_) | Error::Busy(_))
+            && self.outage.get_or_insert_with(Instant::now).elapsed() < patience(network)
+            && busy_handler.is_patient();
+        if goes_on {
+            thread::sleep(PAUSE_AFTER_REFUSAL);
+        }
+        goes_on
+    }
 }
 
 impl TransactionContext<'_> {
@@ -182,8 +197,11 @@ impl TransactionContext<'_> {
         let retry = |retries: &mut Option<Deadline>, reason: &str| {
             retries.get_or_insert_with(|| network.deadline()).retry(reason)
         };
-        let mut attempts =
-            Attempts { wait_for_room: WaitForRoom::default(), life: network.timeout.saturating_mul(2) };
+        let mut attempts = Attempts {
+            wait_for_room: WaitForRoom::default(),
+            life: network.timeout.saturating_mul(2),
+            outage: None,
+        };
         let mut holders_wait = None;
         loop {
             let outcome = self.attempt(transaction, plan, &parcel, online, &mut attempts, busy_handler)?;
@@ -235,7 +253,11 @@ impl TransactionContext<'_> {
                 Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) => retry(&mut retries, &reason),
                 Outcome::Failed(error) => Err(error),
             };
-            may_retry.or_else(|error| self.session.remote.wait_out(error))?;
+            if let Err(error) = may_retry.or_else(|error| self.session.remote.wait_out(error))
+                && !attempts.outwaits(&error, &network, busy_handler)
+            {
+                return Err(error);
+            }
             if was_cut_off && plan.is_placed() {
                 self.advice.turn.protection.is_due = true;
                 *plan = Plan::new(transaction, self)?;
@@ -251,9 +273,10 @@ impl TransactionContext<'_> {
         plan: &mut Plan,
         parcel: &Parcel,
         online: Option<&OnlineChange>,
-        Attempts { wait_for_room, life }: &mut Attempts,
+        attempts: &mut Attempts,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
+        let Attempts { wait_for_room, life, .. } = attempts;
         self.session.remote.notice_hang_up();
         let id = self.session.process.commit_id();
         let began = Instant::now();
@@ -342,7 +365,8 @@ impl TransactionContext<'_> {
             }
             Outcome::Answered(ref answer) if is_verdict(answer) => Ok(outcome),
             Outcome::Lost(_) | Outcome::Answered(_) | Outcome::Again(Retry::Recount(_)) => {
-                self.resolve(attempt, life.saturating_sub(sent.elapsed())).map(Outcome::Answered)
+                let life = life.saturating_sub(sent.elapsed());
+                self.resolve(attempt, life, attempts, busy_handler).map(Outcome::Answered)
             }
             Outcome::Again(_) | Outcome::Failed(_) => Ok(outcome),
         }
@@ -365,7 +389,13 @@ impl TransactionContext<'_> {
     }
 
     /// Asks what has become of an attempt. Whatever keeps the answer away, that goes on until its `life` is over.
-    fn resolve(&mut self, attempt: Sent, life: Duration) -> Result<Answer, Error> {
+    fn resolve(
+        &mut self,
+        attempt: Sent,
+        life: Duration,
+        attempts: &mut Attempts,
+        busy_handler: &dyn BusyHandler,
+    ) -> Result<Answer, Error> {
         let (began, timeout) = (Instant::now(), self.session.process.network.timeout);
         let mut deadline = Deadline::after(life.max(timeout.saturating_mul(2)).saturating_add(timeout));
         // An owner abandons only what it will never order, or what it leaves to a successor, which settles that before it serves.
@@ -381,6 +411,10 @@ impl TransactionContext<'_> {
                 Err(error) => error,
             };
             let Some(left) = expiry.checked_sub(began.elapsed()) else {
+                if attempts.outwaits(&error, &self.session.process.network, busy_handler) {
+                    deadline = Deadline::after(timeout);
+                    continue;
+                }
                 self.session.process.unsettled.add(attempt);
                 return Err(Error::Unknown(error.to_string()));
             };

@@ -1,6 +1,5 @@
 //! A commit, from the lock that SQLite asks for first to its second phase, alone or beside other files.
 
-use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::{FORKED, Failure, HostView, StatementView, must_forget_savepoints, sql};
@@ -10,13 +9,9 @@ use pagefold_format::header::Header;
 use super::{Database, TWO_DATABASES};
 use crate::ffi;
 use crate::host::{Host, Schema, Statement};
-use crate::runtime::Habit;
 
 const NO_JOURNAL: &str = "journal_mode is OFF for this attached database, so a failed statement could not have been \
     undone; nothing was saved in it, so ask for DELETE or MEMORY";
-
-const HIDDEN_COMMIT: &str =
-    "a COMMIT has failed, which Knex's trx.commit() hides unless the package pagefold is loaded";
 
 const HALF_SAVED: &str =
     "the commit has failed, but a local file in WAL mode or with no journal has saved its part";
@@ -207,11 +202,6 @@ impl Database {
     pub(super) fn note_unsaved(&mut self, failure: Failure) -> Failure {
         let Some(host) = self.host else { return failure };
         self.machine.note_unsaved(&host, &failure, self.connection.is_predicate_locked());
-        if self.writer_rule.habit == Habit::HidesFailedCommit && host.is_committing() {
-            self.machine.note_hidden_commit(&failure);
-            // The connection may never be used again.
-            _ = writeln!(io::stderr(), "pagefold: {HIDDEN_COMMIT}: {}", failure.message);
-        }
         if must_forget_savepoints(&host, &failure) {
             host.execute(c"BEGIN");
         }
@@ -309,6 +299,7 @@ impl Database {
         let shortened =
             if (1..self.connection.size()).contains(&size) { self.connection.truncate(size) } else { Ok(()) };
         let commits = self.connection.stats().commits;
+        self.waiter.patience = self.patience_of_commit();
         let result = shortened.and_then(|()| self.connection.commit(&mut self.waiter));
         if self.connection.stats().commits > commits || matches!(result, Err(Error::Unknown(_))) {
             crate::unreported::note_commit();

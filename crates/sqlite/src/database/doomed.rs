@@ -29,10 +29,12 @@ impl Database {
         if statement.has_verb(&["commit", "end", "rollback"]) && !statement.rolls_back_to_savepoint() {
             self.connection.withdraw_offer();
         }
+        self.look_for_doomed_query(statement);
         if self.connection.follow_offer() {
             self.named = Named::Concurrent;
         }
-        let habit = statement.sql().filter(|_| host.autocommit() && statement.begins()).map(Habit::of);
+        let habit =
+            statement.sql().filter(|_| host.autocommit() && statement.begins()).map(|it| Habit::of(it, host));
         if host.autocommit() {
             self.writer_rule.habit = habit.unwrap_or_default();
             // To take the application's for that one would confirm its lone writes, and save none.

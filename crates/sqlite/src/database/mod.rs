@@ -5,6 +5,7 @@
 mod commit;
 mod doomed;
 mod first_page;
+mod late_failures;
 mod lock;
 mod pages;
 mod statements;
@@ -109,6 +110,8 @@ pub struct Database {
     interrupted: Option<usize>,
     /// The statement that we have made to fail as it starts, until it ends.
     failing: Option<usize>,
+    /// The query that is refused every page, since it could else be busy after its first row.
+    doomed_query: Option<usize>,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     /// Whether the connection may have a temporary view or trigger that uses `sqlite_sequence`.
@@ -183,6 +186,7 @@ impl Database {
             image: None,
             interrupted: None,
             failing: None,
+            doomed_query: None,
             reads: None,
             may_reach_sequences: false,
             has_savepoint: false,

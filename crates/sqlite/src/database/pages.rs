@@ -153,6 +153,10 @@ impl Database {
         }
         self.heed_tracker();
         self.machine.check_read(self.host.as_ref()).map_err(|refused| self.refuse(refused))?;
+        if let Err(error) = self.check_doomed_query() {
+            let refused = self.machine.read_failed(self.host.as_ref(), &error);
+            return Err(self.refuse(refused));
+        }
         self.refuse_exclusive_mode(ffi::IOERR_READ)
     }
 
@@ -229,9 +233,10 @@ impl Contents for Database {
                     return Err(self.run_again());
                 }
                 Err(error)
-                    if began.elapsed() < LONGEST_OUTAGE
-                        && self.connection.may_pass(&error)
-                        && self.machine.must_wait_out(self.host.as_ref(), &error) =>
+                    if self.connection.may_pass(&error)
+                        && (began.elapsed() < LONGEST_OUTAGE
+                            && self.machine.must_wait_out(self.host.as_ref(), &error)
+                            || self.outwaits_read(&error, began.elapsed())) =>
                 {
                     std::thread::sleep(Duration::from_millis(20));
                 }
@@ -313,7 +318,10 @@ impl Contents for Database {
     }
 
     fn failed(&mut self, failure: Failure) {
-        self.host.inspect(|host| self.machine.note_failure(host, &failure));
+        if let Some(host) = self.host {
+            self.machine.note_failure(&host, &failure);
+            self.look_for_dropped_failure(&host, &failure);
+        }
         // A statement may be being prepared between others, or by a function that another has called.
         let may_be_preparing =
             |host: &Host| host.is_between_statements() || failure.code & 0xff == ffi::IOERR;

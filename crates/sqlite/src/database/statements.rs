@@ -247,6 +247,7 @@ impl Database {
             Event::End => {
                 self.watch_begins(true);
                 self.image = None;
+                self.doomed_query.take_if(|id| *id == statement.id() && !statement.is_expired());
                 self.blank_at.take_if(|id| *id == statement.id());
                 if self.interrupted.take_if(|id| *id == statement.id()).is_some() {
                     host.take_back_interruption();

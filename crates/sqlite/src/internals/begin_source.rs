@@ -5,13 +5,14 @@
 //! knows that address only while it prepares the statement, so it is read from the authorizer.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_int, c_void};
-use std::mem::{self, MaybeUninit};
+use std::ffi::{c_int, c_void};
+use std::mem;
 use std::ptr::{self, null, null_mut};
 
 use super::preparation::{self, Text};
 use super::{Internals, SpareHook};
-use crate::api::{Api, optional};
+use crate::api::Api;
+use crate::caller::Object;
 use crate::ffi;
 use crate::query::Scratch;
 
@@ -80,18 +81,9 @@ pub unsafe fn note_preparation(api: Api, db: *mut ffi::Db, action: c_int) {
     let Some(Place(parse, tail)) = place else { return };
     // SAFETY: the places have been proved, and a statement is being prepared.
     let (parse, text) = unsafe { (parse.parse(db), parse.parse(db).cast::<usize>().add(tail).read()) };
-    let is_own = (parse.addr()..parse.addr() + CALLERS_FRAME).contains(&text) || is_in_drivers_module(text);
+    let is_own = (parse.addr()..parse.addr() + CALLERS_FRAME).contains(&text)
+        || Object::at(ptr::without_provenance(text)).is_some_and(Object::is_pythons_module);
     DRIVERS_OWN.set(if is_own { db.addr() } else { 0 });
-}
-
-fn is_in_drivers_module(address: usize) -> bool {
-    let mut info = MaybeUninit::<libc::Dl_info>::zeroed();
-    // SAFETY: `dladdr` only compares the address, and zeros are a valid answer.
-    let path = unsafe {
-        libc::dladdr(ptr::without_provenance(address), info.as_mut_ptr());
-        optional(info.assume_init().dli_fname).map(CStr::to_bytes).unwrap_or_default()
-    };
-    path.rsplit(|byte| *byte == b'/').next().is_some_and(|name| name.starts_with(b"_sqlite3."))
 }
 
 /// The application's authorizer, while the relay stands in front of it.

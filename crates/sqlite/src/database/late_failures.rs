@@ -1,0 +1,97 @@
+//! Failures where a healthy local file has none: after a row is out, and in a `COMMIT`.
+//!
+//! Unless the [caller](crate::caller) is known to report them, they are made to come earlier or are waited out. What is left
+//! stands until the application shows that it has heard.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use pagefold_callbacks::{Failure, HostView, StatementView};
+use pagefold_client::Error;
+
+use super::Database;
+use crate::busy_handler::Patience;
+use crate::host::{Host, Statement};
+use crate::runtime::Habit;
+use crate::{caller, shell};
+
+const OLD_SNAPSHOT: &str = "an earlier statement was left open across a commit that others came before, and must be \
+    reset before another query starts";
+
+impl Database {
+    /// One of the application's statements is starting. A query that could be busy halfway will be so at its first page.
+    pub(super) fn look_for_doomed_query(&mut self, statement: Statement<'_>) {
+        let is_doomed = self.connection.may_refuse_reads()
+            && statement.returns_rows()
+            && !statement.writes()
+            && !statement.looks_like_a_modules()
+            && !caller::reports_every_row();
+        self.doomed_query = is_doomed.then(|| statement.id());
+        self.needs_every_read |= is_doomed && !self.hears_every_read;
+    }
+
+    /// Fails if that query is asking for a page.
+    pub(super) fn check_doomed_query(&self) -> Result<(), Error> {
+        let is_asking = |(id, host): (usize, Host)| {
+            host.running().any(|it| it.id() == id && !it.may_be_at_a_row())
+                && self.connection.may_refuse_reads()
+        };
+        match self.doomed_query.zip(self.host).is_some_and(is_asking) {
+            true => Err(Error::Busy(OLD_SNAPSHOT.into())),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether to try a read again that has failed for so long, since its error might pass for the end of the rows.
+    pub(super) fn outwaits_read(&self, error: &Error, waited: Duration) -> bool {
+        matches!(error, Error::Unavailable(_) | Error::Busy(_))
+            && waited < self.connection.patience()
+            && self.host.is_some_and(|host| {
+                self.machine.is_past_first_row(&host)
+                    && !caller::reports_every_row()
+                    && !host.is_interrupted()
+            })
+    }
+
+    /// How the commit that is beginning is to wait for an outage to end.
+    pub(super) fn patience_of_commit(&self) -> Patience {
+        match self.host {
+            Some(host) if self.writer_rule.habit.hides_failed_commit() && host.is_committing() => {
+                Patience::Long
+            }
+            Some(host) if host.running().any(|it| it.answers_before_it_ends()) => {
+                Patience::LongUnlessReported
+            }
+            _ => Patience::Usual,
+        }
+    }
+
+    /// SQLite is being told of a failure.
+    pub(super) fn look_for_dropped_failure(&mut self, host: &Host, failure: &Failure) {
+        if self.machine.is_past_first_row(host) {
+            if !caller::reports_every_row() {
+                self.machine.note_droppable(failure, "an earlier statement failed after it had given rows");
+            }
+        } else if host.running().any(|it| it.commits() && !it.looks_like_a_modules())
+            && !caller::reports_every_step()
+        {
+            self.machine.note_droppable(failure, "the last transaction's COMMIT failed");
+            self.tell_of_hidden_commit(failure);
+        }
+    }
+
+    /// The connection may never be used again.
+    fn tell_of_hidden_commit(&self, failure: &Failure) {
+        let what = match self.writer_rule.habit {
+            Habit::HidesFailedCommit => {
+                "a COMMIT has failed, which Knex's trx.commit() hides unless the package pagefold is loaded"
+            }
+            Habit::Imports => {
+                shell::note_lost_import();
+                "the COMMIT of .import has failed"
+            }
+            _ => return,
+        };
+        _ = writeln!(io::stderr(), "pagefold: {what}: {}", failure.message);
+    }
+}
