@@ -152,6 +152,10 @@ impl Abort {
         (self.is_lenient, self.has_changed_rows) = (true, false);
     }
 
+    pub fn end_leniency(&mut self) {
+        self.is_lenient = false;
+    }
+
     /// Why the open transaction must not commit, if statements run in it all the same.
     pub fn lenient_reason(&self) -> Option<&Error> {
         self.emptied.as_ref().filter(|_| self.is_lenient && !self.is_emptied_read_only)

@@ -490,6 +490,21 @@ impl<H: HostView> Machine<H> {
         self.is_rollback_owed = true;
     }
 
+    /// Whether the open transaction would be followed by such a one, if it failed.
+    pub fn may_become_lenient(&self) -> bool {
+        self.beginner.begins_before_changes()
+    }
+
+    /// Whether it is such a one.
+    pub fn is_lenient(&self) -> bool {
+        self.abort.lenient_reason().is_some()
+    }
+
+    /// The statement that is starting must be refused there all the same.
+    pub fn end_leniency(&mut self) {
+        self.abort.end_leniency();
+    }
+
     /// [`Recovery::Renew`] has been done.
     pub fn note_renewed(&mut self) {
         self.abort.note_emptied(Error::Busy(ROLLED_BACK.into()));

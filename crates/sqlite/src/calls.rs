@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::ffi;
 
@@ -14,9 +15,13 @@ struct Calls {
     depth: u32,
     /// The connection of the innermost. A call to a file has none until it runs a statement.
     db: Option<*mut ffi::Db>,
+    /// How many files the process had opened as that began.
+    opened: u64,
 }
 
-const OUTSIDE: Calls = Calls { depth: 0, db: None };
+const OUTSIDE: Calls = Calls { depth: 0, db: None, opened: 0 };
+
+static OPENED: AtomicU64 = AtomicU64::new(0);
 
 thread_local!(static CALLS: Cell<Calls> = const { Cell::new(OUTSIDE) });
 
@@ -34,13 +39,13 @@ fn guard_as(calls: Calls, on_panic: c_int, call: impl FnOnce() -> c_int) -> c_in
 
 /// Runs `call`, and answers `on_panic` rather than unwind into C.
 pub fn guard(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
-    guard_as(Calls { depth: CALLS.get().depth + 1, db: None }, on_panic, call)
+    guard_as(Calls { depth: CALLS.get().depth + 1, db: None, opened: OPENED.load(Relaxed) }, on_panic, call)
 }
 
 /// The same for a callback of this connection.
 pub fn guard_callback(db: *mut ffi::Db, on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
     let outer = if is_inside_call(db) { CALLS.get().depth } else { 0 };
-    guard_as(Calls { depth: outer + 1, db: Some(db) }, on_panic, call)
+    guard_as(Calls { depth: outer + 1, db: Some(db), opened: OPENED.load(Relaxed) }, on_panic, call)
 }
 
 /// Runs what is the application's own, such as a busy handler. It may go on with the same connection after a jump.
@@ -54,9 +59,16 @@ pub fn note_own_statement(db: *mut ffi::Db) {
     CALLS.set(Calls { db: calls.db.or(Some(db)), ..calls });
 }
 
-/// A new connection may have the address of one that was closed after a jump.
-pub fn note_new_connection(db: *mut ffi::Db) {
-    if is_inside_call(db) {
+/// The number of a file that is being opened, by any thread.
+pub fn number_file() -> u64 {
+    OPENED.fetch_add(1, Relaxed)
+}
+
+/// SQLite is calling for a connection whose files have these numbers. It may have the address of one that was closed after
+/// a jump, and then has no file from before that.
+pub fn note_connection(db: *mut ffi::Db, mut files: impl Iterator<Item = u64>) {
+    let opened = CALLS.get().opened;
+    if is_inside_call(db) && opened != OPENED.load(Relaxed) && files.all(|number| number >= opened) {
         CALLS.set(OUTSIDE);
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Mutex, TryLockError};
 use pagefold_callbacks::{Event, Failure, HostView, Recovery, StatementView};
 
 use crate::api::{Api, optional};
-use crate::calls::{guard, is_applications_statement, outside_calls};
+use crate::calls::{guard, is_applications_statement, number_file, outside_calls};
 use crate::database::Database;
 use crate::host::{Host, Schema, Statement};
 use crate::journal::Journal;
@@ -50,6 +50,7 @@ struct Open<T> {
     contents: Box<Mutex<T>>,
     /// Whether a panic has cut short anything that was done for it, also while it was not locked.
     has_panicked: Cell<bool>,
+    number: u64,
 }
 
 /// How much room SQLite must make for one of our files.
@@ -86,6 +87,7 @@ pub unsafe fn open<T>(file: *mut ffi::File, methods: &'static ffi::IoMethods, ap
         last_started: LastStarted::default(),
         contents: Box::new(contents.into()),
         has_panicked: false.into(),
+        number: number_file(),
     };
     // SAFETY: the caller's promise.
     unsafe { file.cast::<Open<T>>().write(open) }
@@ -103,6 +105,12 @@ pub unsafe fn last_started<'a>(file: *mut ffi::File) -> Option<&'a LastStarted> 
     unsafe {
         std::ptr::eq((*file).methods, &DATABASE).then(|| &(*file.cast::<Open<Database>>()).last_started)
     }
+}
+
+/// Its place in the order of opening, if it is a database of ours. The file must be open.
+pub unsafe fn number(file: *mut ffi::File) -> Option<u64> {
+    // SAFETY: only `open_database` makes it a database of ours.
+    unsafe { as_database(file).map(|_| (*file.cast::<Open<Database>>()).number) }
 }
 
 thread_local! {

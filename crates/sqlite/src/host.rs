@@ -282,6 +282,18 @@ impl Host {
         known.is_some_and(|(layout, index)| unsafe { layout.writes_database(statement.raw, index) })
     }
 
+    /// The trees of this file that a statement uses, if that can be told.
+    pub fn trees_of(&self, statement: Statement<'_>) -> Option<TreeSet> {
+        self.trees_of_all(iter::once(statement))
+    }
+
+    fn trees_of_all<'a>(&self, mut statements: impl Iterator<Item = Statement<'a>>) -> Option<TreeSet> {
+        let (layout, index, mut trees) =
+            (Internals::of(self.api).layout()?, self.index()?, TreeSet::default());
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        statements.all(|it| unsafe { layout.add_trees(it.raw, index, &mut trees) }).then_some(trees)
+    }
+
     /// What it takes to build the same index as a statement does in this file, if that can be done.
     pub fn recipe_of(&self, statement: Statement<'_>) -> Option<IndexRecipe> {
         crate::index_build::recipe(self.api, statement, self.index()?, self.autocommit())
@@ -307,7 +319,19 @@ impl Host {
     /// Only for the trace callback, which may run statements, or for one that touches no file.
     pub fn execute(&self, sql: &CStr) {
         // SAFETY: the connection is open.
-        unsafe { self.api.exec(self.db_for_statement(), sql.as_ptr(), null_mut(), null_mut(), null_mut()) };
+        self.past_authorizer(|| unsafe {
+            self.api.exec(self.db_for_statement(), sql.as_ptr(), null_mut(), null_mut(), null_mut())
+        });
+    }
+
+    /// Prepares statements of our own without asking the application's authorizer, if that can be done. A driver may keep
+    /// what that throws, and raise it after a statement that has been saved.
+    fn past_authorizer<T>(&self, prepare: impl FnOnce() -> T) -> T {
+        match Internals::of(self.api).spare_hook(internals::SpareHook::Authorizer) {
+            // SAFETY: SQLite holds the connection's mutex.
+            Some(place) => unsafe { place.put_aside(self.db(), prepare) },
+            None => prepare(),
+        }
     }
 
     pub fn log(&self, code: c_int, text: &str) {
@@ -410,13 +434,15 @@ impl Host {
     ///
     /// Returns SQLite's code. After `sqlite3_interrupt`, it prepares nothing while a statement is running.
     pub fn set_pragma(&self, pragma: &str) -> c_int {
-        let marked = self.has_mark().then(|| self.only_running()).flatten();
+        let is_marked = self.has_mark() && self.only_running().is_some();
         let (statement, code) = self.prepare(|schema| format!("PRAGMA {schema}.{pragma}"));
         // SAFETY: the statement is ours alone, and SQLite takes a null one. It has not run, so its end leaves the mark.
         unsafe {
             // The running statement may have failed by now, and marking through it would drop its extended code.
-            let own = (!statement.is_null()).then(|| Statement::new(self.api, statement));
-            marked.inspect(|running| own.unwrap_or(*running).mark_connection());
+            // Without the mark it is only not run again.
+            if is_marked && !statement.is_null() {
+                Statement::new(self.api, statement).mark_connection();
+            }
             self.api.finalize(statement);
         }
         code
@@ -459,7 +485,7 @@ impl Host {
             let sql = sql(&format!("\"{}\"", schema.name().to_string_lossy().replace('"', "\"\"")));
             let length = sql.len() as c_int;
             // SAFETY: the connection is open.
-            code = unsafe {
+            code = self.past_authorizer(|| unsafe {
                 self.api.prepare_v2(
                     self.db_for_statement(),
                     sql.as_ptr().cast(),
@@ -467,7 +493,7 @@ impl Host {
                     &mut statement,
                     null_mut(),
                 )
-            };
+            });
         }
         (statement, code)
     }
@@ -487,13 +513,10 @@ impl Host {
         let (api, mut statement) = (self.api, null_mut());
         // SAFETY: the statement is ours alone. It touches no file, so it does not come back to this one.
         unsafe {
-            api.prepare_v2(
-                self.db_for_statement(),
-                c"PRAGMA locking_mode".as_ptr(),
-                -1,
-                &mut statement,
-                null_mut(),
-            );
+            let sql = c"PRAGMA locking_mode".as_ptr();
+            self.past_authorizer(|| {
+                api.prepare_v2(self.db_for_statement(), sql, -1, &mut statement, null_mut())
+            });
             let exclusive = !statement.is_null()
                 && trace::untold(api, self.db(), || api.step(statement)) == ffi::ROW
                 && optional(api.column_text(statement, 0)) == Some(c"exclusive");
@@ -563,10 +586,7 @@ impl Statements for Host {
     }
 
     fn trees(&self) -> Option<TreeSet> {
-        let (layout, index, mut trees) =
-            (Internals::of(self.api).layout()?, self.index()?, TreeSet::default());
-        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
-        self.running().all(|it| unsafe { layout.add_trees(it.raw, index, &mut trees) }).then_some(trees)
+        self.trees_of_all(self.running())
     }
 
     fn run(&self) -> Option<u64> {
@@ -965,10 +985,10 @@ impl<'a> Schema<'a> {
         let name = self.name().to_string_lossy().replace('"', "\"\"");
         let sql = format!("PRAGMA \"{name}\".journal_mode{change}");
         // SAFETY: the connection is open, and the statement is ours alone.
-        let has_it = self.host.with_prepared(sql.as_bytes(), |it| unsafe {
+        let has_it = |it: Statement<'_>| unsafe {
             (it.api.step(it.raw) == ffi::ROW).then(|| optional(it.api.column_text(it.raw, 0)) == Some(mode))
-        });
-        has_it.flatten()
+        };
+        self.host.past_authorizer(|| self.host.with_prepared(sql.as_bytes(), has_it)).flatten()
     }
 
     /// Whether it is in a write transaction, which need not have changed anything.

@@ -54,7 +54,6 @@ pub fn listen_to_new_connections(api: Api) {
 }
 
 unsafe extern "C" fn on_open(db: *mut ffi::Db, _: *mut *mut c_char, routines: *const c_void) -> c_int {
-    calls::note_new_connection(db);
     // SAFETY: SQLite passes a new connection and its table.
     unsafe { Api::new(routines).inspect(|api| listen(*api, db, false)) };
     ffi::OK
@@ -201,7 +200,7 @@ unsafe extern "C" fn relay<const INDEX: usize>(
     // SAFETY: these are the arguments that SQLite would have given to either callback.
     unsafe {
         // Our own statements are kept out of the application's log.
-        let is_ours = |api: &Api| kind & STATEMENT_EVENTS != 0 && calls::is_inside_call(api.db_handle(raw));
+        let is_ours = |api: &Api| kind & STATEMENT_EVENTS != 0 && is_inside_call(*api, api.db_handle(raw));
         if let Some(api) = Api::new(api).filter(|api| !is_ours(api)) {
             watch(api, kind, raw, || pass_on(api, theirs, kind, context, raw, detail));
         }
@@ -296,8 +295,22 @@ unsafe extern "C" fn on_trace(
     }
 }
 
+/// Whether what SQLite is doing on a connection is at our own request. The caller must hold its mutex.
+pub unsafe fn is_inside_call(api: Api, db: *mut ffi::Db) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe { note_connection(api, db) };
+    calls::is_inside_call(db)
+}
+
+unsafe fn note_connection(api: Api, db: *mut ffi::Db) {
+    // SAFETY: the caller holds the connection's mutex.
+    calls::note_connection(db, unsafe { host::files(api, db).filter_map(|it| file::number(it)) });
+}
+
 /// Tells a connection's files of something. If that panics, they may have missed it, and so can't be used again.
 unsafe fn contain(api: Api, db: *mut ffi::Db, tell: impl FnOnce()) {
+    // SAFETY: the caller holds the connection's mutex.
+    unsafe { note_connection(api, db) };
     let code = calls::guard_callback(db, ffi::IOERR, || {
         tell();
         ffi::OK

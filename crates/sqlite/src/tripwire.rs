@@ -105,7 +105,8 @@ unsafe fn listen_again(api: Api, db: *mut ffi::Db) {
 }
 
 unsafe fn tell(api: Api, db: *mut ffi::Db, mut news: impl FnMut(&mut Database)) {
-    if !calls::is_inside_call(db) {
+    // SAFETY: SQLite holds the connection's mutex.
+    if !unsafe { trace::is_inside_call(api, db) } {
         calls::guard_callback(db, ffi::OK, || {
             // SAFETY: SQLite holds the connection's mutex.
             let databases =

@@ -16,6 +16,7 @@ impl Transaction {
         let file = &self.file;
         (file.view.is_exact() || file.can_move && self.rows().is_none())
             && !self.is_post_commit()
+            && !file.has_read_all
             && file.written_count() == 0
             && self.rows().is_none_or(|it| !it.has_begun() && it.is_at_rest() && it.anchors(file).is_empty())
             && tell(file.view.shape(), file.view.shape(), !file.view.is_exact())

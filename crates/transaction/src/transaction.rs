@@ -167,6 +167,7 @@ impl Transaction {
                 has_savepoint: false,
                 spared: None,
                 is_settled: false,
+                has_read_all: false,
                 is_verbatim: false,
             },
             phase,
@@ -281,7 +282,11 @@ impl Transaction {
         // The request names nothing but the read set.
         let has_only_pages =
             |it: &RowTransaction| !it.has_begun() && it.is_at_rest() && it.anchors(&self.file).is_empty();
-        if may_fit && self.rows().is_none_or(has_only_pages) { view.shape().page_count } else { 0 }
+        if may_fit && !self.file.has_read_all && self.rows().is_none_or(has_only_pages) {
+            view.shape().page_count
+        } else {
+            0
+        }
     }
 
     /// Goes on from the snapshot that came with the lock. Fails if it can't move there.
@@ -405,6 +410,11 @@ impl Transaction {
         self.file.has_savepoint = true;
     }
 
+    /// Says that it has been told something that any commit may change. Its snapshot then stays where it is.
+    pub fn note_read_all(&mut self) {
+        (self.file.has_read_all, self.file.can_move) = (true, false);
+    }
+
     /// Says that it is about to write.
     pub fn begin_write(&mut self) -> Result<(), Error> {
         if self.is_post_commit() {
@@ -471,6 +481,7 @@ impl Transaction {
     pub fn roll_back(&mut self) {
         self.file.write_set.take(self.file.view.shape());
         self.file.status.roll_back();
+        self.file.has_read_all = false;
         (self.file.can_move, self.file.is_settled, self.file.spared) = (false, true, None);
         if let Some((rows, _)) = self.rows_mut() {
             rows.roll_back();
@@ -519,6 +530,9 @@ impl Transaction {
         context: &mut dyn Context,
     ) -> Result<(), Error> {
         self.abandon_statement(context);
+        if self.file.has_read_all {
+            return Err(self.file.refusal(AbortReason::LockLost, context));
+        }
         let stale = match changed.map(|changed| (changed & self.file.read_set.reads()).min()) {
             None => Some(AbortReason::SnapshotTooOld),
             Some(Some(page)) => Some(AbortReason::Stale(PageNo(page))),

@@ -232,6 +232,13 @@ impl Connection {
         self.transaction().is_some_and(Transaction::may_refuse_reads)
     }
 
+    /// Says that the transaction has been told something that any commit may change. It commits only if none comes between.
+    pub fn note_read_all(&mut self) {
+        if let Some((transaction, _)) = self.active_or_inherited() {
+            transaction.note_read_all();
+        }
+    }
+
     /// For how long to wait out an outage whose error the application might not hear.
     pub fn patience(&self) -> std::time::Duration {
         crate::busy::patience(&self.session.process.network)

@@ -323,7 +323,7 @@ impl TransactionContext<'_> {
         let conditions = Conditions {
             rows: plan.rows().clone(),
             sequences: sequences.map(Box::new),
-            is_exclusive: self.reservation.is_insisted_on && online.is_none(),
+            is_exclusive: self.reservation.is_insisted_on && online.is_none() || file.has_read_all(),
             discarded: discarded.map(Box::new),
             bases: file.read_set().bases(replaced.iter().map(PageNo)),
         };

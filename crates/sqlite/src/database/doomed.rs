@@ -7,12 +7,12 @@ use pagefold_client::Error;
 
 use super::Database;
 use crate::calls::is_applications_statement;
-use crate::ffi;
 use crate::file::Contents;
 use crate::hearing::UNHEARD_TRANSACTION;
 use crate::host::{Host, Statement};
 use crate::locking::Named;
 use crate::runtime::Habit;
+use crate::{caller, ffi};
 
 impl Database {
     /// Stops a write that is starting on pages which could not be flushed, and would only be called read-only.
@@ -42,12 +42,23 @@ impl Database {
             let is_sure = |kind: &_| *kind != OwnBegin::BeforeChange || host.has_own_begin(source);
             let kind = habit.and_then(Habit::own_begin).filter(is_sure);
             self.machine.note_opening(host, statement, kind);
+            self.lost_writes = Default::default();
         } else if self.transaction == 0 {
             self.machine.note_driver(Habit::of_unheard().needs_late_rollback());
         }
         match habit {
             Some(habit) => self.machine.note_driver(habit.needs_late_rollback()),
             None => self.machine.follow_driver(host, statement),
+        }
+    }
+
+    /// Sees to it that a statement runs in the empty transaction only for Python's driver, and gives no wrong rows there.
+    pub(super) fn limit_leniency(&mut self, host: &Host, starting: Statement<'_>) {
+        if self.machine.is_lenient()
+            && is_applications_statement()
+            && (self.lost_writes.may_be_missed_by(host, starting) || !caller::is_pythons_driver())
+        {
+            self.machine.end_leniency();
         }
     }
 

@@ -125,6 +125,7 @@ impl Database {
         self.needs_every_read |= self.is_unguarded || self.connection.tracks_rows() && !self.hears_every_read;
         self.is_shared = false;
         self.vouch_for_sequences(purpose);
+        self.host.inspect(|host| self.look_for_made_up_answer(host));
         Ok(())
     }
 

@@ -25,6 +25,7 @@ use crate::host::Host;
 use crate::internals::BeginSource;
 use crate::leftover::Leftover;
 use crate::locking::{Beginnings, Named};
+use crate::lost_writes::LostWrites;
 use crate::rerun::Rerun;
 use crate::tracker::{DryRuns, StatementAccounts};
 use crate::writers::WriterRule;
@@ -125,6 +126,7 @@ pub struct Database {
     pub named: Named,
     beginnings: Beginnings,
     begin_source: BeginSource,
+    lost_writes: LostWrites,
     /// Rises with each transaction that is heard to begin.
     pub transaction: u64,
     /// Whether a package wants to know of any that ends unsaved.
@@ -143,6 +145,7 @@ impl Database {
             named: Named::Nothing,
             beginnings: Beginnings::default(),
             begin_source: BeginSource::default(),
+            lost_writes: LostWrites::default(),
             transaction: 0,
             is_watched: false,
             unsaved_transaction: None,

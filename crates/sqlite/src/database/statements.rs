@@ -85,6 +85,7 @@ impl Database {
         {
             self.leftover.note_unheard_spell(&host);
         }
+        self.host.inspect(|host| self.suspect_made_up_answer(host));
         self.follow_check(None);
         (self.may_reach_sequences, self.may_have_asked_version) = (true, true);
         self.connection.set_hides_sequences(false);
@@ -232,6 +233,9 @@ impl Database {
             self.may_have_asked_version |= event == Event::NestedStart || statement.looks_like_a_modules();
             self.is_version_watched |= !statement.looks_like_a_modules();
         }
+        if is_start && is_applications_statement() && statement.has_verb(&["pragma"]) {
+            self.look_for_made_up_answer(&host);
+        }
         if event == Event::Start && self.connection.is_in_turn_unsure() && !statement.looks_like_a_modules() {
             let fingerprint = pagefold_callbacks::sql::fingerprint(statement.sql().unwrap_or_default());
             self.connection
@@ -257,6 +261,9 @@ impl Database {
                     statement.set_failure(None);
                 }
                 if statement.writes() {
+                    if self.machine.may_become_lenient() && !host.autocommit() && !was_stopped {
+                        self.lost_writes.add(&host, statement);
+                    }
                     self.heed_mailbox();
                 }
                 if self.machine.is_locked() && !self.machine.is_writing() && !host.autocommit() {
@@ -311,6 +318,7 @@ impl Database {
                 if self.stop_if_hold_is_over(&host, statement) || self.stop_if_untold(&host, statement) {
                     return None;
                 }
+                self.limit_leniency(&host, statement);
                 let (failure, recovery) = self.machine.note_start(&host, statement)?;
                 self.failed(failure);
                 return Some(recovery);

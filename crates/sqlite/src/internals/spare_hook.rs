@@ -45,6 +45,24 @@ impl Place {
         }
     }
 
+    /// Does some work while the application's is not called, as SQLite does when it loads the schema.
+    pub unsafe fn put_aside<T>(self, db: *mut ffi::Db, work: impl FnOnce() -> T) -> T {
+        // SAFETY: the place has been proved.
+        unsafe {
+            let [function, context] = self.get(db);
+            if function == 0 || self.has_ours(db) {
+                return work();
+            }
+            self.set(db, [0, context]);
+            let result = work();
+            // Another hook of the application's may have replaced it.
+            if self.get(db) == [0, context] {
+                self.set(db, [function, context]);
+            }
+            result
+        }
+    }
+
     /// The function and its context, whoever has set them.
     pub unsafe fn get(self, db: *mut ffi::Db) -> [usize; 2] {
         // SAFETY: the place has been proved.

@@ -267,6 +267,7 @@ impl Plan {
     fn carry_on(self, Transaction { file, phase }: &mut Transaction) -> WriteSet {
         (*phase, file.can_move, file.catalog, file.spared) = (Phase::Pages, false, None, None);
         file.status.degrade(Mode::Pages);
+        file.has_read_all = false;
         file.view.keep(&self.header, self.first_page, self.free_list);
         let changed = &self.written | &self.footprint.freed;
         file.read_set.keep(self.footprint.reads | self.written, &changed);

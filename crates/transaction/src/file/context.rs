@@ -175,7 +175,7 @@ impl Movable<'_> {
     fn longest_file(&self) -> u32 {
         let FileState { view, snapshot, can_move, is_settled, .. } = &*self.file;
         let rows = self.rows.as_deref();
-        if *is_settled || rows.is_some_and(|rows| !rows.is_at_rest()) {
+        if *is_settled || self.file.has_read_all || rows.is_some_and(|rows| !rows.is_at_rest()) {
             0
         } else if *can_move {
             view.shape().page_count.saturating_sub(rows.map_or(0, RowReads::scratch_pages))
@@ -276,7 +276,8 @@ impl Movable<'_> {
 
     /// Goes on from a later version in which its pages are the same, if its view fits and its rows are too. Says whether it has.
     pub(crate) fn follow(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<bool, Error> {
-        let follows = self.file.view.fits(later.shape)
+        let follows = (!self.file.has_read_all || later.version == self.file.snapshot.version)
+            && self.file.view.fits(later.shape)
             && self.rows.as_mut().map_or(Ok(true), |rows| rows.follow(later, context))?;
         if follows {
             self.file.snapshot = later;

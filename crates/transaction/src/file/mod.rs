@@ -37,6 +37,8 @@ pub struct FileState {
     pub(crate) spared: Option<Box<spared::Spared>>,
     /// Whether its commit has been planned, or it has been rolled back.
     pub(crate) is_settled: bool,
+    /// Whether it has been told something that any commit may change, such as the file's length.
+    pub(crate) has_read_all: bool,
     /// Whether its pages are to be stored with even their unused bytes.
     pub(crate) is_verbatim: bool,
 }
@@ -64,6 +66,11 @@ impl FileState {
     /// The version that it reads.
     pub fn snapshot(&self) -> Snapshot {
         self.snapshot
+    }
+
+    /// Whether it depends on its whole snapshot, and so must commit directly after that.
+    pub fn has_read_all(&self) -> bool {
+        self.has_read_all
     }
 
     /// The file that SQLite is shown.
@@ -203,6 +210,9 @@ impl FileState {
             AbortReason::CannotMove => "another writer has committed since this one began",
             AbortReason::NotAlone => {
                 "another transaction committed while this one was rewriting or shrinking the whole file"
+            }
+            AbortReason::LockLost if self.has_read_all => {
+                "another transaction has committed since this one asked for data_version, page_count or freelist_count"
             }
             AbortReason::LockLost => "the exclusive lock was lost, and another transaction has committed",
             AbortReason::TooHardToFit => {

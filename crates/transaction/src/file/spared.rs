@@ -99,7 +99,9 @@ impl FileState {
         let is_unread = |it: &Spared| {
             !it.earlier_reads.contains(table.0) || it.recipes().any(|recipe| recipe.table == table)
         };
-        !self.is_settled && self.spared.as_deref().is_none_or(|it| it.running.is_none() && is_unread(it))
+        !self.is_settled
+            && !self.has_read_all
+            && self.spared.as_deref().is_none_or(|it| it.running.is_none() && is_unread(it))
     }
 
     pub(crate) fn spare(&mut self, recipe: IndexRecipe) {
