@@ -475,6 +475,11 @@ impl<H: HostView> Machine<H> {
         None
     }
 
+    /// A `BEGIN` that the application takes to have succeeded has not. [`Recovery::Reopen`] is due.
+    pub fn note_failed_begin(&mut self) {
+        self.abort.note_reported_rollback(Error::Busy("the transaction could not begin".into()));
+    }
+
     /// [`Recovery::Reopen`] has been done.
     ///
     /// A driver that begins by itself would stay in that for good, if its application gives up at each error and never rolls

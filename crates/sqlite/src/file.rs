@@ -231,6 +231,8 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
             cell.try_lock().iter_mut().for_each(|database| database.machine.note_renewed());
         }
         None if event == Event::End => {
+            begin_afresh(cell, &host, statement);
+            expire_header_pragmas(cell, &host, statement);
             lower_exclusive_lock(cell, &host, statement);
             release_leftover(cell, &host, statement);
             look_at_journals(cell, &host, statement);
@@ -280,9 +282,37 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
     stalled.into_iter().for_each(|statement| _ = statement.reset());
     if cell.try_lock().is_ok_and(|it| it.machine.ends_before(&host, starting)) {
         host.execute(c"ROLLBACK");
+        let mut database = cell.try_lock().ok()?;
+        let has_snapshot = database.machine.is_locked() || host.idle_others().is_none();
+        database.stale_begin = (has_snapshot && starting.begins()).then(|| starting.id());
     }
     let stand_in = cell.try_lock().ok()?.machine.stand_in(&host, starting)?;
     CString::new(stand_in).ok().map(|sql| host.execute(&sql))
+}
+
+/// Repeats a `BEGIN` before which a failed transaction was rolled back. Since that was running, SQLite kept the old snapshot.
+fn begin_afresh(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) -> Option<()> {
+    cell.try_lock().ok()?.stale_begin.take_if(|id| *id == ended.id())?;
+    let begin = CString::new(ended.sql()?).ok().filter(|_| !host.autocommit())?;
+    host.execute(c"ROLLBACK");
+    host.execute(&begin);
+    if host.autocommit() {
+        cell.try_lock().ok()?.machine.note_failed_begin();
+        IdleFile { database: cell, host: *host }.reopen();
+    }
+    Some(())
+}
+
+/// Has the pragmas that SQLite answers from page 1 prepared again, which comes to the file, where a snapshot could outlast its
+/// transaction unheard. They might otherwise run with no call to any code of ours.
+fn expire_header_pragmas(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) -> Option<()> {
+    let is_due = is_applications_statement()
+        && cell.try_lock().ok()?.may_answer_unheard(host)
+        && host.running().all(|it| it.id() == ended.id() && it.is_waiting_query());
+    // Setting any flag does that to every statement.
+    let value = is_due.then(|| host.pragma_number("cell_size_check"))??;
+    host.run_pragma(&format!("cell_size_check = {value}"));
+    Some(())
 }
 
 /// Has SQLite forget its schema and its modules' memory, for an application that needs the true cookie.

@@ -25,7 +25,7 @@ pub struct Leftover {
     /// Whether the write that is ending has committed, be it with nothing to save.
     has_committed: bool,
     /// Whether the connection has a temporary R-tree.
-    is_beside_r_tree: bool,
+    pub is_beside_r_tree: bool,
     pub is_suspected: bool,
     /// Whether a write has ended where SQLite could not be made to let go, as inside an SQL function.
     pub is_due: bool,

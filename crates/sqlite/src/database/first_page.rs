@@ -45,6 +45,16 @@ impl Database {
         self.look_for_made_up_answer(host);
     }
 
+    /// Whether one of them is prepared, and SQLite could keep this snapshot beyond its transaction with no word to the file.
+    pub fn may_answer_unheard(&self, host: &Host) -> bool {
+        let is_ready =
+            |it: Statement<'_>| FROM_HEADER.iter().any(|name| it.is_pragma(name)) && !it.is_expired();
+        (self.may_be_held_exclusively() || self.leftover.is_beside_r_tree && self.machine.is_locked())
+            && !self.machine.is_writing()
+            && !host.autocommit()
+            && host.prepared().any(is_ready)
+    }
+
     /// Why a statement that is starting must not run, if it is such a pragma and that copy is not true.
     pub(super) fn refusal_of_first_page(&mut self, host: &Host, statement: Statement<'_>) -> Option<Failure> {
         if !self.machine.is_locked() || !statement.has_verb(&["pragma"]) || !is_applications_statement() {

@@ -113,6 +113,8 @@ pub struct Database {
     failing: Option<usize>,
     /// The query that is refused every page, since it could else be busy after its first row.
     doomed_query: Option<usize>,
+    /// The `BEGIN` that has inherited the snapshot of a failed transaction, until it ends.
+    pub stale_begin: Option<usize>,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     /// Whether the connection may have a temporary view or trigger that uses `sqlite_sequence`.
@@ -189,6 +191,7 @@ impl Database {
             image: None,
             interrupted: None,
             failing: None,
+            stale_begin: None,
             doomed_query: None,
             reads: None,
             may_reach_sequences: false,

@@ -1,0 +1,51 @@
+#!/usr/bin/python3
+"""After a failed transaction that was not rolled back, the next BEGIN fails too. Prisma's adapter then keeps its mutex for good.
+
+A BEGIN must succeed, and nothing of the failed transaction may be saved. A driver that may have dropped the error of its COMMIT
+must still be told, by the next statement.
+"""
+
+import os
+import signal
+
+os.environ["PAGEFOLD_TIMEOUT"] = "2"
+from rig.c_interface import Db, elsewhere
+from rig.connections import SERIES, attempt, connect, failed
+from rig.programs import serve
+from rig.script import need, verdict
+
+
+def lose_commit(name, db):
+    db.execute("UPDATE stock SET n = n * 2")
+    elsewhere(name, "UPDATE stock SET n = 7")
+    need(failed(attempt(db, "COMMIT")), "the commit did not lose")
+
+
+def meet_outage(_, db):
+    server.send_signal(signal.SIGSTOP)
+    outcome = attempt(db, "SELECT sum(length(v)) FROM cold")
+    server.send_signal(signal.SIGCONT)
+    need(failed(outcome), "the read did not fail")
+
+
+server, wrong = serve("--turn-lease", "0"), []
+cases = [(driver, fault, begin) for driver in (connect, Db) for fault in (lose_commit, meet_outage) for begin in ("", " IMMEDIATE")]
+for number, (driver, fault, begin) in enumerate(cases):
+    name = f"shop{number}"
+    cold = f"CREATE TABLE cold AS {SERIES % 300} SELECT randomblob(900) AS v FROM q"
+    elsewhere(name, "CREATE TABLE log(line)", "CREATE TABLE stock AS SELECT 1 AS n", cold)
+    db = driver(name, timeout=20 if driver is connect else 20_000)
+    db.execute("BEGIN")
+    db.execute("INSERT INTO log VALUES ('lost')")
+    fault(name, db)
+    told = []
+    for job in 1, 2:
+        for sql in "BEGIN" + begin, f"INSERT INTO log VALUES ({job})", "COMMIT":
+            if failed(attempt(db, sql)):
+                told.append(sql.split()[0])
+                break
+    saved = elsewhere(name, "SELECT line FROM log")
+    may_be_unheard = driver is Db and fault is lose_commit
+    if (told, saved) != ((["INSERT"], [(2,)]) if may_be_unheard else ([], [(1,), (2,)])):
+        wrong.append((driver.__name__, fault.__name__, begin, told, saved))
+verdict(wrong, f"driver, fault, kind of BEGIN, what failed and what was saved: {wrong}")
