@@ -58,18 +58,26 @@ pub fn super_journal_of(journal: &Path) -> io::Result<Option<PathBuf>> {
     Ok(Some(OsStr::from_bytes(&name).into()))
 }
 
-/// Has an open journal name no super-journal, so that SQLite undoes its file whether or not that exists.
-pub fn detach(journal: &File) -> io::Result<()> {
+/// Has a barred journal name no super-journal, so that SQLite undoes its file whether or not that exists.
+pub fn detach(second: &Path) -> io::Result<()> {
+    let journal = open(second, OFlags::WRONLY | OFlags::NOFOLLOW)?;
+    if super_journal_of(second)?.is_none() {
+        return Ok(());
+    }
     journal.write_all_at(&[0; MAGIC.len()], journal.metadata()?.len().saturating_sub(MAGIC.len() as u64))?;
     journal.sync_data()
 }
 
-/// Bars a journal, if it belongs to the transaction of this super-journal and is not barred yet. That outlasts a power cut.
+/// Bars a journal, if it names this super-journal and is not barred yet.
+pub fn bar_if_named(journal: &Path, super_journal: &Path) -> io::Result<()> {
+    let is_named = super_journal_of(journal)?.is_some_and(|it| it == super_journal);
+    if is_named { bar(journal, super_journal) } else { Ok(()) }
+}
+
+/// Bars a journal of the transaction that has this super-journal. That outlasts a power cut.
 pub fn bar(journal: &Path, super_journal: &Path) -> io::Result<()> {
+    check_link_is_followed(journal)?;
     let bar = || {
-        if !belongs_to(journal, super_journal)? {
-            return Ok(());
-        }
         let (second, link) = names(journal, super_journal);
         rustix::fs::link(journal, &second)?;
         rustix::fs::symlink(second.file_name().unwrap_or_default(), &link)?;
@@ -90,10 +98,32 @@ pub fn bar(journal: &Path, super_journal: &Path) -> io::Result<()> {
     })
 }
 
+/// In a folder such as `/tmp`, Linux lets no other user follow a link unless the folder's owner has made it. That user's SQLite
+/// would see no journal, and read the file as it is.
+fn check_link_is_followed(journal: &Path) -> io::Result<()> {
+    let (folder, file) = (rustix::fs::stat(journal.parent().unwrap_or(journal))?, rustix::fs::stat(journal)?);
+    let is_shared = Mode::from_raw_mode(folder.st_mode).contains(Mode::SVTX | Mode::WOTH);
+    // SQLite gives a journal the permissions of its file.
+    let has_other_readers = Mode::from_raw_mode(file.st_mode).intersects(Mode::RGRP | Mode::ROTH);
+    if is_shared && has_other_readers && folder.st_uid != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::other(format!(
+            "{} cannot be barred to other users in a folder that all share; a transaction that writes both Pagefold and \
+             a local file needs that file in another folder, or readable by its owner alone",
+            journal.display()
+        )));
+    }
+    Ok(())
+}
+
+/// The second name of a journal that the transaction of this super-journal has barred.
+pub fn barred_by(journal: &Path, super_journal: &Path) -> Option<PathBuf> {
+    second_name(journal).filter(|second| *second == names(journal, super_journal).0)
+}
+
 /// Undoes as much of [`bar`] as was done. Several processes may do that at once.
 pub fn unbar(journal: &Path, super_journal: &Path) -> io::Result<()> {
     match second_name(journal) {
-        Some(second) if belongs_to(&second, super_journal)? => put_back(&second, journal),
+        Some(second) if second == names(journal, super_journal).0 => put_back(&second, journal),
         Some(_) => Ok(()),
         None => {
             let (second, link) = names(journal, super_journal);
@@ -129,10 +159,6 @@ pub fn sync_folder_of(file: &Path) -> io::Result<()> {
 /// It creates nothing.
 pub fn open(path: &Path, flags: OFlags) -> io::Result<File> {
     Ok(rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty())?.into())
-}
-
-fn belongs_to(journal: &Path, super_journal: &Path) -> io::Result<bool> {
-    Ok(super_journal_of(journal)?.is_some_and(|it| it == super_journal))
 }
 
 /// The journal's second name, and the link's first. They have the end of the super-journal's, which SQLite has drawn at random.

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::path::PathBuf;
 use std::slice;
 use std::sync::{Mutex, TryLockError};
 
@@ -588,7 +589,8 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
             return code;
         }
         if operation == ffi::FCNTL_SYNC {
-            let waits = optional(argument.cast()).map(|name| || super_journal::wait_for(name, file));
+            let waits = optional(argument.cast())
+                .map(|name| |ahead: &[PathBuf]| super_journal::wait_for(name, file, ahead));
             return match enter::<Database>(file, on_panic, |database| database.sync(waits)) {
                 ffi::BUSY => enter(file, on_panic, Database::after_busy_commit),
                 code => code,

@@ -4,7 +4,7 @@ use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::iter;
 use std::marker::PhantomData;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::ptr::{self, NonNull, null_mut};
 use std::sync::Arc;
 
@@ -48,6 +48,7 @@ pub struct Statement<'a> {
 }
 
 /// One of a connection's databases: main, temp, or an attached one.
+#[derive(Clone, Copy)]
 pub struct Schema<'a> {
     host: &'a Host,
     /// A C string, whose length is seldom needed.
@@ -954,7 +955,12 @@ impl<'a> Schema<'a> {
 
     /// Whether this local file has changes that a rollback journal on the disk can undo.
     pub fn can_be_undone(&self) -> bool {
-        self.has_journal() && Path::new(OsStr::from_bytes(&[self.path(), b"-journal"].concat())).exists()
+        self.has_journal() && self.journal().exists()
+    }
+
+    /// Where a local file has that.
+    pub fn journal(&self) -> PathBuf {
+        OsStr::from_bytes(&[self.path(), b"-journal"].concat()).into()
     }
 
     pub fn is_local_file(&self) -> bool {

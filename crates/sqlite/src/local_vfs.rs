@@ -64,7 +64,7 @@ unsafe extern "C" fn delete<const INDEX: usize>(
         let name = CStr::from_ptr(path);
         let delete = || delete(vfs, path, sync_folder);
         match super_journal::take_waiting(name, sync_folder) {
-            Some(waiting) => super_journal::conclude(name, || file::commit_last(waiting, name), delete),
+            Some(waiting) => waiting.conclude(|file| file::commit_last(file, name), delete),
             None => delete(),
         }
     }

@@ -34,9 +34,29 @@ const RESPITE: Duration = Duration::from_millis(250);
 thread_local! {
     /// The super-journal that this thread has last made, and the file whose commit waits for it. SQLite makes, syncs and
     /// deletes within one step, so a file that is found here is still open.
-    static OPEN: RefCell<Option<(CString, Option<*mut ffi::File>)>> = const { RefCell::new(None) };
+    static OPEN: RefCell<Option<(CString, Option<Waiting>)>> = const { RefCell::new(None) };
     /// The one whose outcome it has last failed to learn, with when and why.
     static IN_DOUBT: RefCell<Option<(PathBuf, Instant, String)>> = const { RefCell::new(None) };
+}
+
+/// A file whose commit waits for the deletion of its super-journal.
+pub struct Waiting {
+    file: *mut ffi::File,
+    name: PathBuf,
+    entries: Vec<u8>,
+    /// The locks keep `pagefold settle` from a commit that is under way, also where it sees only a local file's folder.
+    locks: Vec<File>,
+    /// Whether the local files are to be undone. `None` if they must stay barred.
+    outcome: Option<Settled>,
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        // SQLite goes on by its descriptors, and the next use of a file tries again.
+        self.outcome.inspect(|settled| free_files(&self.name, &self.entries, *settled));
+        // A child of a fork may have the descriptors too.
+        self.locks.iter().for_each(|file| _ = file.unlock());
+    }
 }
 
 /// Whether a name has the form that SQLite gives to a super-journal's.
@@ -52,47 +72,76 @@ pub fn note_free(name: &CStr) {
 }
 
 /// Has the file's commit wait for the deletion of this super-journal. False if we would not hear of that.
-pub fn wait_for(name: &CStr, file: *mut ffi::File) -> bool {
-    OPEN.with_borrow_mut(|open| match open {
-        Some((made, waiting @ None)) if made.as_c_str() == name => waiting.replace(file).is_none(),
-        _ => false,
+///
+/// The journals `ahead` are barred at once. SQLite is about to name the super-journal in them, and would keep their files if
+/// that were then lost. Any failure of that shows again at the commit.
+pub fn wait_for(name: &CStr, file: *mut ffi::File, ahead: &[PathBuf]) -> bool {
+    OPEN.with_borrow_mut(|open| {
+        let Some((_, waiting @ None)) = open.as_mut().filter(|(made, _)| made.as_c_str() == name) else {
+            return false;
+        };
+        let (name, entries) = (path(name), read(path(name)).unwrap_or_default());
+        let locks = Vec::from_iter(journals(&entries).chain([name]).filter_map(|it| {
+            barring::open(it, OFlags::RDWR | OFlags::NOFOLLOW).ok().filter(|file| file.lock().is_ok())
+        }));
+        for journal in ahead {
+            _ = barring::bar(journal, name).or_else(|_| barring::unbar(journal, name));
+        }
+        *waiting = Some(Waiting { file, name: name.into(), entries, locks, outcome: Some(Settled::Undone) });
+        true
     })
 }
 
 /// The file's write has ended, in whatever way.
 pub fn forget(file: *mut ffi::File) {
+    let is_its = |waiting: &Option<Waiting>| waiting.as_ref().is_some_and(|it| it.file == file);
     // A file may be closed as its thread ends.
-    _ = OPEN.try_with(|open| open.borrow_mut().take_if(|(_, waiting)| *waiting == Some(file)));
+    _ = OPEN.try_with(|open| open.borrow_mut().take_if(|(_, waiting)| is_its(waiting)));
 }
 
-/// The file that must commit before this one is deleted. A rollback deletes it too, but does not sync the folder.
-pub fn take_waiting(name: &CStr, sync_folder: c_int) -> Option<*mut ffi::File> {
+/// What must commit before this file is deleted. A rollback deletes it too, but does not sync the folder.
+pub fn take_waiting(name: &CStr, sync_folder: c_int) -> Option<Waiting> {
     let open = OPEN.try_with(|open| open.borrow_mut().take_if(|(made, _)| made.as_c_str() == name));
     open.ok()??.1.filter(|_| sync_folder != 0)
 }
 
-/// Runs that commit, and deletes the super-journal if it succeeds. The local files stay barred only if its outcome is unknown.
-pub fn conclude(name: &CStr, commit: impl FnOnce() -> c_int, delete: impl FnOnce() -> c_int) -> c_int {
-    let name = path(name);
-    let entries = read(name).unwrap_or_default();
-    // The locks keep `pagefold settle` from a commit that is under way, also where it sees only a local file's folder.
-    let held = Vec::from_iter(journals(&entries).chain([name]).filter_map(|it| {
-        barring::open(it, OFlags::RDWR | OFlags::NOFOLLOW).ok().filter(|file| file.lock().is_ok())
-    }));
-    let (code, is_known) = match commit() {
-        ffi::OK => {
-            let code = delete();
-            (code, code == ffi::OK)
+impl Waiting {
+    /// Runs that commit, and deletes the super-journal if it succeeds. The local files stay barred only if its outcome is unknown.
+    pub fn conclude(
+        mut self,
+        commit: impl FnOnce(*mut ffi::File) -> c_int,
+        delete: impl FnOnce() -> c_int,
+    ) -> c_int {
+        self.outcome = None;
+        let code = commit(self.file);
+        if code != ffi::OK {
+            self.outcome = (code != ffi::IOERR_FSYNC).then_some(Settled::Undone);
+            return code;
         }
-        code => (code, code != ffi::IOERR_FSYNC),
-    };
-    if is_known {
-        // SQLite goes on by its descriptors, and the next use of a file tries again.
-        journals(&entries).for_each(|journal| _ = barring::unbar(journal, name));
+        // One that changed nothing here has no voucher, by which a barred file could be kept.
+        if read(&self.name).is_ok_and(|entries| last_voucher(&entries).is_none()) {
+            free_files(&self.name, &self.entries, Settled::Kept);
+        }
+        let code = delete();
+        self.outcome = (code == ffi::OK).then_some(Settled::Kept);
+        code
     }
-    // A child of a fork may have the descriptors too.
-    held.iter().for_each(|file| _ = file.unlock());
-    code
+}
+
+/// Unbars the files of a transaction. One that is to be undone no longer depends on the super-journal, which may yet be lost.
+fn free_files(name: &Path, entries: &[u8], settled: Settled) {
+    for journal in journals(entries) {
+        let second = barring::barred_by(journal, name).filter(|_| settled == Settled::Undone);
+        let _turn = second.as_deref().map(take_turn);
+        if second.is_none_or(|second| barring::detach(&second).is_ok()) {
+            _ = barring::unbar(journal, name);
+        }
+    }
+}
+
+/// One process at a time may change a barred journal, since a late one would write to one that is in use again.
+fn take_turn(second: &Path) -> io::Result<File> {
+    barring::open(&barring::vouchers_of(second), OFlags::RDONLY).inspect(|file| _ = file.lock())
 }
 
 /// Bars the local files, and keeps the vouchers of that commit. Each file must have been synced, since it may be kept as it is.
@@ -101,7 +150,7 @@ pub fn voucher_keeper(name: &CStr) -> VoucherKeeper {
     Box::new(move |voucher| {
         let entries = read(&name)?;
         journals(&entries)
-            .try_for_each(|journal| barring::bar(journal, &name))
+            .try_for_each(|journal| barring::bar_if_named(journal, &name))
             // Most programs show only "disk I/O error", and each retry would fail too.
             .inspect_err(|why| _ = writeln!(io::stderr(), "pagefold: nothing was saved, since {why}"))?;
         let copies = journals(&entries).filter_map(barring::second_name).map(|it| barring::vouchers_of(&it));
@@ -178,6 +227,11 @@ pub fn is_in_doubt(journal: &Path) -> bool {
 
 fn settle_journal(journal: &Path, word: Option<Settled>) -> io::Result<Option<Settled>> {
     let second = barring::second_name(journal);
+    // It may have been barred ahead, by a commit that has yet to name the super-journal in it.
+    match second.as_deref().map(open_unless_committing) {
+        Some(Err(error)) if error.kind() == ErrorKind::Other => return Err(error),
+        _ => {}
+    }
     let name = barring::super_journal_of(second.as_deref().unwrap_or(journal))?;
     let name = name.filter(|it| is_name(it.as_os_str().as_bytes()));
     let settled = name.as_ref().map(|name| settle_transaction(name, word)).transpose()?.flatten();
@@ -186,15 +240,18 @@ fn settle_journal(journal: &Path, word: Option<Settled>) -> io::Result<Option<Se
         // Another process has been faster.
         Some(Err(error)) if error.kind() == ErrorKind::NotFound && !is_in_doubt(journal) => Ok(None),
         Some(settled) => settled.map(Some),
-        None => barring::put_back(&second, journal).map(|()| settled),
+        None => {
+            // A journal that names none is undone.
+            let settled = settled.or(rustix::fs::stat(&second).is_ok().then_some(Settled::Undone));
+            barring::put_back(&second, journal).map(|()| settled)
+        }
     }
 }
 
 /// Settles a barred file whose super-journal is missing. A commit may have deleted that, or it may be lost or out of sight.
 fn settle_alone(journal: &Path, second: &Path, name: &Path, word: Option<Settled>) -> io::Result<Settled> {
     let vouchers = barring::vouchers_of(second);
-    // One process at a time, since a late one would write to a journal that is in use again.
-    let turn = barring::open(&vouchers, OFlags::RDONLY).inspect(|file| _ = file.lock());
+    let turn = take_turn(second);
     let _lock = open_unless_committing(second)?;
     let settled = match (read(&vouchers), word) {
         (Ok(entries), _) => decide(name, last_voucher(&entries).as_ref(), word)?,
@@ -207,7 +264,7 @@ fn settle_alone(journal: &Path, second: &Path, name: &Path, word: Option<Settled
         }
     };
     if settled == Settled::Undone {
-        barring::detach(&barring::open(second, OFlags::WRONLY | OFlags::NOFOLLOW)?)?;
+        barring::detach(second)?;
     }
     barring::put_back(second, journal)?;
     drop(turn);
@@ -239,6 +296,7 @@ fn settle_transaction(name: &Path, word: Option<Settled>) -> io::Result<Option<S
         locked => locked?,
     };
     let voucher = last_voucher(&entries);
+    let was_barred = journals(&entries).any(is_in_doubt);
     let settled = decide(name, voucher.as_ref(), word)?;
     let recorded = match settled {
         Settled::Kept => rustix::fs::unlink(name).map_err(io::Error::from),
@@ -254,7 +312,15 @@ fn settle_transaction(name: &Path, word: Option<Settled>) -> io::Result<Option<S
         barring::sync_folder_of(name)?;
     }
     // The caller sees to its own file, and each of the others is tried again at its next use.
-    journals(&entries).for_each(|journal| _ = barring::unbar(journal, name));
+    free_files(name, &entries, settled);
+    let needs_it = |journal: &Path| {
+        is_in_doubt(journal)
+            || barring::super_journal_of(journal).map_or(true, |it| it.as_deref() == Some(name))
+    };
+    if was_barred && !journals(&entries).any(needs_it) {
+        // No SQLite will come to delete it.
+        _ = rustix::fs::unlink(name);
+    }
     Ok(Some(settled))
 }
 

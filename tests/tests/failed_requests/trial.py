@@ -117,6 +117,8 @@ class Trial:
         self.is_overtaken = False
         #: Whether the open transaction's commit has failed.
         self.is_doomed = False
+        #: Whether any of its steps has, so that a BEGIN may end it.
+        self.has_failed = False
 
     def run(self):
         """Returns whether the scenario was long enough to meet its fault."""
@@ -235,6 +237,7 @@ class Trial:
                 if self.db.in_transaction:
                     self.mirror.execute("BEGIN")
             self.is_doomed |= is_commit(step)
+            self.has_failed = True
             is_busy = code_of(error) & 0xFF == sqlite3.SQLITE_BUSY
             if is_busy and had_written and not self.db.in_transaction:
                 # It invites a retry of one step, and Python's `commit()` succeeds where there is no transaction.
@@ -247,6 +250,8 @@ class Trial:
 
         has_struck = self.proxy.has_struck and not had_struck
         self.tell(step, "succeeded, although a request failed" if has_struck else "succeeded")
+        if self.has_failed and describe(step).startswith("BEGIN"):
+            self.leave_transaction()
         # There is nothing to tell if the step started over, and its transaction had no earlier snapshot to lose.
         started_over = self.proxy.has_begun_again and not self.has_snapshot
         self.has_heard |= has_struck and (started_over or hasattr(step, "retries"))
@@ -296,7 +301,7 @@ class Trial:
         self.mirror.rollback()
         if self.is_overtaken:
             self.rival_commits(self.mirror)
-        self.has_snapshot = self.has_written = self.is_overtaken = self.is_doomed = False
+        self.has_snapshot = self.has_written = self.is_overtaken = self.is_doomed = self.has_failed = False
 
     def let_rival_commit(self):
         if self.db.in_transaction and not self.has_snapshot:

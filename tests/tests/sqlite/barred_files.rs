@@ -119,7 +119,7 @@ impl<'a> Site<'a> {
     }
 }
 
-fn kill_at_each_step(mode: &str) {
+fn kill_at_each_step(mode: &str, loses_super_journal: bool) {
     let pagefold = Pagefold::serve();
     let calls = [
         "flock",
@@ -144,6 +144,16 @@ fn kill_at_each_step(mode: &str) {
             assert!(status.success() || status.signal() == Some(9), "{}: {status}", site.1);
             let (files, is_barred) =
                 (if when % 2 == 0 { FILES } else { [FILES[1], FILES[0]] }, site.is_barred(FILES[0]));
+            if loses_super_journal {
+                // Every other time, one file has been settled by then, and has freed the other.
+                if when % 4 < 2 {
+                    output(&mut site.settle(&[files[0]]));
+                }
+                site.contents()
+                    .into_keys()
+                    .filter(|it| it.contains("-mj"))
+                    .for_each(|it| fs::remove_file(it).unwrap());
+            }
             let mut seen = Vec::from_iter(files.iter().filter_map(|file| site.bare(file)));
             for file in files {
                 match (kind + when) % 3 {
@@ -176,17 +186,39 @@ fn kill_at_each_step(mode: &str) {
 
 #[test]
 fn a_kill_at_any_step_leaves_the_files_barred_or_as_the_cluster_has_them_if_journals_are_deleted() {
-    kill_at_each_step("DELETE");
+    kill_at_each_step("DELETE", false);
 }
 
 #[test]
 fn a_kill_at_any_step_leaves_the_files_barred_or_as_the_cluster_has_them_if_journals_persist() {
-    kill_at_each_step("PERSIST");
+    kill_at_each_step("PERSIST", false);
 }
 
 #[test]
 fn a_kill_at_any_step_leaves_the_files_barred_or_as_the_cluster_has_them_if_journals_are_truncated() {
-    kill_at_each_step("TRUNCATE");
+    kill_at_each_step("TRUNCATE", false);
+}
+
+#[test]
+fn a_kill_at_any_step_does_the_same_though_the_super_journal_is_then_lost() {
+    kill_at_each_step("DELETE", true);
+}
+
+#[test]
+fn a_file_that_other_users_could_read_past_its_link_is_refused_before_anything_is_sent() {
+    let pagefold = Pagefold::serve();
+    let site = Site::new(&pagefold, "shop");
+    if !site.command("chown").args(["nobody", "other"]).output().unwrap().status.success() {
+        return pagefold_tests::skip("no folder can be given to another user");
+    }
+    output(site.command("sh").args(["-c", "chmod 1777 other; chmod 644 other/two.db"]));
+    let no_fault = "chroot:error=EPERM";
+    let said = complaint(&mut site.writer("DELETE", no_fault));
+    assert!(said.contains("nothing was saved") && said.contains("another folder"), "{said}");
+    assert_eq!((site.rows(), FILES.map(|file| site.bare(file))), (0, [Some(0); 2]));
+    output(site.command("chmod").args(["600", FILES[1]]));
+    output(&mut site.writer("DELETE", no_fault));
+    assert_eq!((site.rows(), FILES.map(|file| site.bare(file))), (2, [Some(2); 2]));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A commit, from the lock that SQLite asks for first to its second phase, alone or beside other files.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::{FORKED, Failure, HostView, StatementView, must_forget_savepoints, sql};
@@ -108,7 +109,7 @@ impl Database {
     ///
     /// SQLite makes none if the only local file has `synchronous=OFF`. It then writes all files, and goes
     /// through their second phases in order. So the main database can wait for its own, which is the first.
-    pub fn sync(&mut self, waits: Option<impl FnOnce() -> bool>) -> Result<(), Failure> {
+    pub fn sync(&mut self, waits: Option<impl FnOnce(&[PathBuf]) -> bool>) -> Result<(), Failure> {
         let Some(header) = self.machine.sync()? else { return Ok(()) };
         if self.is_blank() {
             self.connection.rollback();
@@ -134,7 +135,12 @@ impl Database {
         {
             let is_main = |host: Host| host.schemas().next().is_some_and(|main| main.is_this_file());
             self.waits_for_second_phase = waits.is_none() && self.host.is_some_and(is_main);
-            if waits.map_or(self.waits_for_second_phase, |waits| waits()) {
+            // Only then is the super-journal not beside a local file, and SQLite has yet to come to any of those.
+            let main = self.host.filter(|host| is_main(*host));
+            let ahead = Vec::from_iter(
+                main.iter().flat_map(Host::others).filter(|it| can_follow(*it)).map(|it| it.journal()),
+            );
+            if waits.map_or(self.waits_for_second_phase, |waits| waits(&ahead)) {
                 return Ok(());
             }
         }
