@@ -369,7 +369,8 @@ impl<H: HostView> Machine<H> {
         Some([b"BEGIN; SAVEPOINT ", name].concat())
     }
 
-    fn has_failed(&self) -> bool {
+    /// Whether the open transaction has failed, or stands in for one that has.
+    pub fn has_failed(&self) -> bool {
         self.abort.reason().is_some() || self.abort.is_standing_in()
     }
 

@@ -100,10 +100,12 @@ fn register(api: Api) -> Result<(), String> {
     let files = Files::from_env()?;
     too_late::check(files.as_ref())?;
     vfs::register(api, None)?;
-    if let Some(files) = files {
+    if files.is_some() {
         check_files_unchanged()?;
-        local_open::refuse_listed(api, files.clone());
-        vfs::register(api, Some(files))?;
+    }
+    local_open::refuse_ours(api, files.clone());
+    if files.is_some() {
+        vfs::register(api, files)?;
     }
     Ok(())
 }

@@ -186,6 +186,9 @@ impl<T: Contents> Open<T> {
 pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>) {
     // SAFETY: the caller passes an open file.
     let Some(cell) = (unsafe { as_database(file) }) else { return };
+    if cell.try_lock().is_ok_and(|mut it| it.is_probe(event, statement)) {
+        return;
+    }
     // A foreign key's action is announced just like the start of its statement.
     let is_nested =
         || statement.is_in_routine() || is_applications_statement() && is_in_profile_callback(cell);

@@ -1,9 +1,11 @@
 //! Opening the files that `PAGEFOLD_FILES` lists. If the folder and the cluster disagree, the open fails.
 
+use std::collections::BTreeSet;
 use std::env;
 use std::ffi::{c_int, c_void};
 use std::mem::transmute;
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
+use std::sync::Mutex;
 
 use pagefold_callbacks::{During, Failure};
 use pagefold_client::note::{self, Contents};
@@ -12,6 +14,9 @@ use pagefold_client::{Files, Place, Resolved, Writers};
 use crate::database::Database;
 use crate::open::{self, Parameters};
 use crate::{alias, ffi};
+
+/// The files at which this process has found or left a note, under `pagefold run --never-asks`.
+static NOTED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 /// What SQLite is to call the file, or `None` for a local file.
 pub fn alias(files: &Files, path: &Path) -> Result<Option<Vec<u8>>, Failure> {
@@ -54,6 +59,7 @@ pub fn open(files: &Files, alias: &Path, uri: &dyn Parameters, flags: c_int) -> 
         }
         Contents::Note(noted) => {
             let noted = noted.as_ref().unwrap_or(&name);
+            remember_note(&file);
             open(Some(&format!(
                 "{path} says that it has moved to {noted}, so check PAGEFOLD_URL and PAGEFOLD_FILES. To start with an \
                  empty {name} instead, remove the file"
@@ -70,6 +76,7 @@ pub fn open(files: &Files, alias: &Path, uri: &dyn Parameters, flags: c_int) -> 
             }
             if is_under_run() {
                 _ = note::leave(&file, &name);
+                remember_note(&file);
             }
             Ok(database)
         }
@@ -79,22 +86,33 @@ pub fn open(files: &Files, alias: &Path, uri: &dyn Parameters, flags: c_int) -> 
 /// Why a program must not be given this missing file's database if that has data.
 fn why_note_is_needed(file: &Path, name: &str, uri: &dyn Parameters) -> Option<String> {
     let path = file.display();
-    if note::is_removed(file) {
+    if note::is_removed(file) || NOTED.try_lock().is_ok_and(|noted| noted.contains(file)) {
         return Some(format!(
             "{path} has been removed or emptied, which does nothing to its database. Use `pagefold drop {name}` for \
              that. To go on with the database as it is, run `echo moved >{path}`"
         ));
     }
-    let never_asks = env::var_os(Files::NEVER_ASKS).is_some_and(|it| it == "1");
     // Any answer came from the servers in the environment.
     let is_answered = || uri.text(c"url").is_none() && has_been_answered(file);
-    (is_under_run() && !never_asks && !is_answered()).then(|| {
+    (is_under_run() && !never_asks() && !is_answered()).then(|| {
         format!(
             "{name} has data, but {path} is missing, and the program may have taken it for new: one of its processes has listed \
              the folder, or asks for files in a way that the cluster cannot answer, as Go does. Run `pagefold link` with the same \
              patterns, and start it again. If it never asks whether a file exists, use `pagefold run --never-asks`"
         )
     })
+}
+
+/// Such a program may remove a note by system calls of its own, which nothing can refuse.
+fn remember_note(file: &Path) {
+    if never_asks() && !note::is_missing(file) {
+        // A fork may have left it locked.
+        _ = NOTED.try_lock().map(|mut noted| noted.insert(file.into()));
+    }
+}
+
+fn never_asks() -> bool {
+    env::var_os(Files::NEVER_ASKS).is_some_and(|it| it == "1")
 }
 
 fn is_under_run() -> bool {

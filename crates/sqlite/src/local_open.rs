@@ -1,4 +1,4 @@
-//! Refusing a listed file to SQLite's own VFS.
+//! Refusing to SQLite's own VFS a listed file, and a URI of ours that a driver has taken for a file's name.
 //!
 //! A connection keeps the VFS that it was opened with, so the one that loaded the extension would `ATTACH` such a file locally.
 //! So would one that names `unix` or a kind of it. They all call `open` through a table, which SQLite lets us change.
@@ -23,12 +23,15 @@ struct WithSystemCalls {
     set_system_call: Option<unsafe extern "C" fn(*mut Vfs, *const c_char, *const c_void) -> c_int>,
 }
 
+const NO_URIS: &str = "this driver has taken a URI with vfs=pagefold for the name of a local file; open it with \
+    SQLITE_OPEN_URI, or use a file's name and `pagefold run --files FILE=DATABASE`";
+
 /// That call has no argument for them.
 static FILES: OnceLock<Files> = OnceLock::new();
 
 /// The first setting stays, as it does for the VFS.
-pub fn refuse_listed(api: Api, files: Files) {
-    _ = FILES.set(files);
+pub fn refuse_ours(api: Api, files: Option<Files>) {
+    files.map(|files| FILES.set(files));
     // SAFETY: a registered VFS lives for ever, its version says which methods it has, and our library is never unloaded.
     unsafe {
         let unix = api.vfs_find(c"unix".as_ptr());
@@ -44,6 +47,11 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_int) -> c_i
     // SAFETY: SQLite passes a C string.
     let file = OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes());
     let verdict = guard(ffi::CANTOPEN, || {
+        if file.to_string_lossy().split_once("/file:").is_some_and(|(_, uri)| uri.contains("vfs=pagefold")) {
+            // The rest of it may hold a token.
+            _ = writeln!(io::stderr(), "pagefold: {NO_URIS}");
+            return ffi::CANTOPEN;
+        }
         let files = FILES.get().filter(|files| files.may_list(file.as_bytes()) && !Path::new(file).is_dir());
         // A super-journal is named after an alias, and must be a local file.
         let files =

@@ -5,9 +5,9 @@
 use std::ffi::{CStr, c_char};
 use std::sync::OnceLock;
 
-use pagefold_callbacks::OwnBegin;
+use pagefold_callbacks::{OwnBegin, StatementView};
 
-use crate::host::Host;
+use crate::host::{Host, Statement};
 use crate::shell;
 
 /// What the driver that has begun a transaction does when that fails.
@@ -58,6 +58,14 @@ impl Habit {
     /// Whether its `COMMIT` must outwait an outage, too.
     pub fn hides_failed_commit(self) -> bool {
         matches!(self, Self::HidesFailedCommit | Self::Imports)
+    }
+
+    /// Whether a statement that starts in its transaction is sqlite-jdbc's look at whether one is open. With `autoCommit` on,
+    /// that driver steps one and the same `begin;` after each statement, and ignores its error.
+    pub fn is_probed_by(self, statement: Statement<'_>) -> bool {
+        statement.sql() == Some(b"begin;")
+            && is_java()
+            && (statement.runs() > 0 || !self.needs_late_rollback())
     }
 
     pub fn own_begin(self) -> Option<OwnBegin> {

@@ -1,12 +1,14 @@
-//! The `sqlite3` shell's `.import`, which sends `BEGIN` and `COMMIT` by itself and ignores what they return.
+//! The `sqlite3` shell, whose commands ignore some errors: `.import` that of its `COMMIT`, `.dump` and `.clone` those of their
+//! queries, and `.open` goes on in memory.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::io::{self, Write};
+use std::sync::OnceLock;
 
 use pagefold_callbacks::{HostView, StatementView};
 
 use crate::host::{Host, Statement};
 
-/// Whether a bare `BEGIN` that is starting is that command's. It has just prepared its `INSERT`, whatever the program's name.
+/// Whether a bare `BEGIN` that is starting is that of `.import`. It has just prepared its `INSERT`, whatever the program's name.
 pub fn is_importing(host: &Host) -> bool {
     let is_its_insert = |it: Statement<'_>| {
         let text = it.sql().unwrap_or_default();
@@ -18,20 +20,19 @@ pub fn is_importing(host: &Host) -> bool {
     host.prepared().nth(1).is_some_and(is_its_insert)
 }
 
-/// Its `COMMIT` has failed. The shell then ends with the status that it has after any error of which it knows.
+/// Has the shell end with the status that it has after any error of which it knows, and say why. Other programs are left alone.
 #[allow(unsafe_code)]
-pub fn note_lost_import() {
+pub fn note_failure(why: &str) {
+    static FIRST: OnceLock<String> = OnceLock::new();
     extern "C" fn fail() {
-        // SAFETY: the process is ending, and a null stream stands for all.
-        unsafe {
-            libc::fflush(std::ptr::null_mut());
-            libc::_exit(1)
-        }
+        // SAFETY: a null stream stands for all.
+        unsafe { libc::fflush(std::ptr::null_mut()) };
+        FIRST.get().map(|why| writeln!(io::stderr(), "pagefold: the shell's work is incomplete: {why}"));
+        // SAFETY: the process is ending.
+        unsafe { libc::_exit(1) }
     }
-    static IS_DUE: AtomicBool = AtomicBool::new(false);
     let program = std::env::current_exe().unwrap_or_default();
-    let is_shell = program.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"sqlite"));
-    if is_shell && !IS_DUE.swap(true, Relaxed) {
+    if program.file_name().is_some_and(|it| it == "sqlite3") && FIRST.set(why.into()).is_ok() {
         // SAFETY: this library is never unloaded.
         unsafe { libc::atexit(fail) };
     }

@@ -86,6 +86,7 @@ unsafe fn enter(
             // There is no connection yet to ask for `pagefold_error`.
             api.log(failure.code, &failure.message);
             let _ = writeln!(io::stderr(), "pagefold: {}", failure.message);
+            crate::shell::note_failure("a database could not be opened");
             failure.code
         })
     })

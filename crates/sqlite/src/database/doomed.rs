@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use pagefold_callbacks::{During, Failure, HostView, OwnBegin, Recovery, StatementView};
+use pagefold_callbacks::{During, Event, Failure, HostView, OwnBegin, Recovery, StatementView};
 use pagefold_client::Error;
 
 use super::Database;
@@ -22,6 +22,18 @@ impl Database {
         }
         let error = self.connection.check_readable().err()?;
         self.stop(statement, error)
+    }
+
+    /// Whether an event is that of a `BEGIN` by which a driver only looks for a transaction. It must end no failed one.
+    pub fn is_probe(&mut self, event: Event, statement: Statement<'_>) -> bool {
+        if event == Event::End {
+            return self.probe.take_if(|id| *id == statement.id()).is_some();
+        }
+        let is_probe = self.machine.has_failed()
+            && self.host.is_some_and(|host| !host.autocommit())
+            && self.writer_rule.habit.is_probed_by(statement);
+        self.probe = is_probe.then(|| statement.id());
+        is_probe
     }
 
     /// One of the application's own statements is starting.

@@ -13,7 +13,10 @@ use super::Database;
 use crate::busy_handler::Patience;
 use crate::host::{Host, Statement};
 use crate::runtime::Habit;
-use crate::{caller, shell};
+use crate::{caller, ffi, shell};
+
+const HIDDEN_COMMIT: &str =
+    "a COMMIT has failed, which Knex's trx.commit() hides unless the package pagefold is loaded";
 
 const OLD_SNAPSHOT: &str = "an earlier statement was left open across a commit that others came before, and must be \
     reset before another query starts";
@@ -68,30 +71,19 @@ impl Database {
 
     /// SQLite is being told of a failure.
     pub(super) fn look_for_dropped_failure(&mut self, host: &Host, failure: &Failure) {
-        if self.machine.is_past_first_row(host) {
-            if !caller::reports_every_row() {
-                self.machine.note_droppable(failure, "an earlier statement failed after it had given rows");
-            }
-        } else if host.running().any(|it| it.commits() && !it.looks_like_a_modules())
-            && !caller::reports_every_step()
-        {
+        let (habit, is_late) = (self.writer_rule.habit, self.machine.is_past_first_row(host));
+        let is_commit = !is_late && host.running().any(|it| it.commits());
+        if is_late && !caller::reports_every_row() {
+            self.machine.note_droppable(failure, "an earlier statement failed after it had given rows");
+        } else if is_commit && !caller::reports_every_step() {
             self.machine.note_droppable(failure, "the last transaction's COMMIT failed");
-            self.tell_of_hidden_commit(failure);
         }
-    }
-
-    /// The connection may never be used again.
-    fn tell_of_hidden_commit(&self, failure: &Failure) {
-        let what = match self.writer_rule.habit {
-            Habit::HidesFailedCommit => {
-                "a COMMIT has failed, which Knex's trx.commit() hides unless the package pagefold is loaded"
-            }
-            Habit::Imports => {
-                shell::note_lost_import();
-                "the COMMIT of .import has failed"
-            }
-            _ => return,
-        };
-        _ = writeln!(io::stderr(), "pagefold: {what}: {}", failure.message);
+        // The connection may never be used again.
+        if is_commit && habit == Habit::HidesFailedCommit {
+            _ = writeln!(io::stderr(), "pagefold: {HIDDEN_COMMIT}: {}", failure.message);
+        }
+        if is_late || is_commit && habit == Habit::Imports || failure.code & 0xff == ffi::IOERR {
+            shell::note_failure(&failure.message);
+        }
     }
 }

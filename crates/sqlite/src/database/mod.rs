@@ -115,6 +115,8 @@ pub struct Database {
     doomed_query: Option<usize>,
     /// The `BEGIN` that has inherited the snapshot of a failed transaction, until it ends.
     pub stale_begin: Option<usize>,
+    /// The `BEGIN` that is being left to fail, until it ends.
+    probe: Option<usize>,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     /// Whether the connection may have a temporary view or trigger that uses `sqlite_sequence`.
@@ -191,6 +193,7 @@ impl Database {
             image: None,
             interrupted: None,
             failing: None,
+            probe: None,
             stale_begin: None,
             doomed_query: None,
             reads: None,
