@@ -170,6 +170,9 @@ impl<H: HostView> Machine<H> {
         self.has_told_loss &= !is_first;
         self.abort.note_unheard_spell(host);
         self.answers.catch_up(host);
+        if host.running().any(shows_failure_was_heard) {
+            self.abort.note_heard();
+        }
         let has_failed = self.has_failed();
         match self.has_stand_in(host) {
             true => self.nesting.note_spell_in_stand_in(host),
@@ -260,11 +263,6 @@ impl<H: HostView> Machine<H> {
         self.abort.report_unless_heard(Failure::new(code, format!("{what}: {}", failure.message)));
     }
 
-    /// It has shown that, as by asking what went wrong.
-    pub fn note_heard(&mut self) {
-        self.abort.note_heard();
-    }
-
     /// A write is being interrupted since `query_only` can't stop it. SQLite then rolls the whole transaction back.
     pub fn note_interrupted_write(&mut self) {
         self.has_told_loss = true;
@@ -345,7 +343,7 @@ impl<H: HostView> Machine<H> {
     ///
     /// An inner `RELEASE` in that is given a savepoint too. If it failed, Django would roll back and raise nothing.
     pub fn stand_in(&mut self, host: &H, statement: H::Statement<'_>) -> Option<Vec<u8>> {
-        if statement.rolls_back() {
+        if shows_failure_was_heard(statement) {
             self.abort.note_heard();
         }
         if !host.autocommit() && !self.has_failed() {
@@ -1123,6 +1121,10 @@ impl<H: HostView> Machine<H> {
             Write::Buffered(_) => Err(Failure::new(codes::IOERR_WRITE, NOT_SAVED)),
         }
     }
+}
+
+fn shows_failure_was_heard<'a>(statement: impl StatementView<'a>) -> bool {
+    statement.rolls_back() || statement.is_pragma("pagefold_error")
 }
 
 fn stops_integrity_check(host: &impl HostView, error: &Error) -> bool {

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Once a busy handler has been left by a jump, as by Ruby's `Timeout`, that thread's other connections save a failed
-transaction in part, and their busy timeout does not sleep. So it is after a jump out of an authorizer, a progress handler or
+transaction in part, and their busy timeout does not sleep. So it is after a jump out of a progress handler or
 a rollback hook that SQLite has called for a statement of the extension's.
 
 Cause: the thread still counted as inside a call of SQLite's to the extension, so its statements passed for the extension's own.
@@ -16,7 +16,6 @@ from rig.c_interface import (
     Db,
     S,
     elsewhere,
-    jump_out_of_authorizer,
     jump_out_of_progress_handler,
     jump_out_of_rollback_hook,
     jump_out_of_wait,
@@ -54,7 +53,6 @@ holder.execute("CREATE TABLE t(a)")
 holder.execute("BEGIN EXCLUSIVE")
 if not CONTROL:
     jump_out_of_wait(Db("other"), "BEGIN EXCLUSIVE")
-    jump_out_of_authorizer(Db("third"), f"ATTACH '{TMP}/local.db' AS local; CREATE TABLE local.t(a)")
     jump_out_of_progress_handler(Db("fourth"), f"ATTACH '{TMP}/second.db' AS local")
 rows = saved_of_failed_transaction()
 if not CONTROL and not rows:

@@ -208,11 +208,14 @@ def a_program_that_never_rolls_back_gets_over_a_failed_transaction():
         return False
 
     kinds = cases.Kind.PLAIN, cases.Kind.LOGGED, cases.Kind.TRACED, cases.Kind.GUARDED, cases.Kind.ATTACHED
-    for kind, level, first in itertools.product(kinds, (None, "", "IMMEDIATE"), ((), (OPEN_QUERY,))):
+    for kind, level, first in itertools.product(kinds, (None, "", "IMMEDIATE"), ((), (HALVES,), (OPEN_QUERY,))):
         with clients(LOG, kind) as (db, other):
             db.isolation_level, begin = level, ["BEGIN"] * (level is None)
             assert failure_of(db, *begin, ADD) == 0
             fail_a_read(db)
+            if not begin and (first == (OPEN_QUERY,) or first and kind is cases.Kind.ATTACHED):
+                # That query might miss the row which has been lost. Only a job without it gets to its commit.
+                assert not any(job(db, *first, ADD, ADD) for _ in range(3)) and not job(db, ADD), (kind, level)
             saved = [job(db, *begin, *first, ADD, ADD) for _ in range(5)]
             assert saved[2:] == [True] * 3 and added(other) == 2 * sum(saved), (kind, level, first, saved)
 
@@ -289,7 +292,7 @@ def a_program_that_never_rolls_back_recovers_though_each_job_has_a_definition():
 def queries_do_not_grow_stale_in_a_failed_transaction_that_is_never_rolled_back():
     with clients(LOG) as (db, other):
         db.isolation_level = ""
-        assert failure_of(db, ADD) == 0
+        assert failure_of(db, FIRST_HALF) == 0
         fail_a_read(db)
         assert failure_of(db, OPEN_QUERY) == SQLITE_INTERRUPT
         for count in 1, 2, 3:

@@ -25,7 +25,9 @@ fn lose_a_commit(db: &Connection, other: &Connection) {
 #[test]
 fn a_connection_that_is_never_rolled_back_fails_once_and_then_works() {
     let (_pagefold, db, other) = counter();
-    for next in ["UPDATE counter SET n = -1", "SELECT n FROM counter", "BEGIN", "PRAGMA user_version = 7"] {
+    for next in
+        ["UPDATE counter SET n = -1", "SELECT n FROM counter", "SAVEPOINT a", "PRAGMA user_version = 7"]
+    {
         let before = count(&other);
         lose_a_commit(&db, &other);
         assert_eq!(code(db.execute_batch(next)), SQLITE_INTERRUPT, "{next}");
