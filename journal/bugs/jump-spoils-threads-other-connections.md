@@ -33,5 +33,5 @@ when the old one was closed after the jump, the next did get the same address, a
 
 **The connection that was left** keeps its count. After a jump out of the progress handler, its next failed transaction gave errors and saved nothing, with and without the fix.
 
-**Not covered.** The count stays if another thread opens a connection at the closed one's address, and hands it to this thread. With `PAGEFOLD_SQLITE_INTERNALS` at `off` or `never`, a jump out of the probe has the thread's statements
+**Not covered.** A connection that another thread opens at the closed one's address was [cured later](jump-spoils-connection-at-same-address.md). With `PAGEFOLD_SQLITE_INTERNALS` at `off` or `never`, a jump out of the probe has the thread's statements
 taken for the probe until the next one. Trials of that saved nothing. No trial was made of a jump out of a commit hook, a log callback, a trace callback or a collation.

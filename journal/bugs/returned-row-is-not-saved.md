@@ -20,7 +20,7 @@ But SQLite still takes the statement for one that it can undo:
 That trades a loss which takes a frozen process for wrong answers which take no fault. A lock that never lapses would let one frozen process stop every writer, and the script needs its rival to commit.
 Nor can the write be saved later, since its id has been taken.
 
-**Still open** for other connections: `transactions/frozen_process_loses_returned_row`.
+**Still open** for other connections: `programs/frozen_process_exits_without_returned_row`. `transactions/frozen_process_loses_returned_row` shows that the next use fails.
 
 **Test.** `packages/package_loses_returned_row`, which fails without the fix.
 

@@ -31,13 +31,13 @@ pub trait BusyHandler {
     }
 
     /// Whether a commit's error might not be heard, so that it had better outwait a long outage.
-    fn is_patient(&self) -> bool {
+    fn outwaits_outages(&self) -> bool {
         false
     }
 }
 
 /// For how long that is done. By default it is ten minutes.
-pub(crate) fn patience(network: &crate::net::Network) -> Duration {
+pub(crate) fn longest_outage(network: &crate::net::Network) -> Duration {
     network.timeout.saturating_mul(30)
 }
 

@@ -51,7 +51,7 @@ pub fn stop_skipping() {
 
 /// How long a commit waits for an outage to end.
 #[derive(Clone, Copy, Default)]
-pub enum Patience {
+pub enum CommitWait {
     #[default]
     Usual,
     Long,
@@ -62,7 +62,7 @@ pub enum Patience {
 #[derive(Default)]
 pub struct Waiter {
     pub handler: Handler,
-    pub patience: Patience,
+    pub commit_wait: CommitWait,
     /// The waiting that has been allowed since [`Waiter::renew`].
     allowed: Duration,
     /// Whether a handler has allowed any of it. One that refuses at once cannot be told from none.
@@ -153,11 +153,11 @@ impl BusyHandler for Waiter {
         true
     }
 
-    fn is_patient(&self) -> bool {
-        match self.patience {
-            Patience::Usual => false,
-            Patience::Long => true,
-            Patience::LongUnlessReported => !crate::caller::reports_every_row(),
+    fn outwaits_outages(&self) -> bool {
+        match self.commit_wait {
+            CommitWait::Usual => false,
+            CommitWait::Long => true,
+            CommitWait::LongUnlessReported => !crate::caller::reports_every_row(),
         }
     }
 

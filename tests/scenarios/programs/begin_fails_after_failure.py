@@ -5,6 +5,7 @@ A BEGIN must succeed, and nothing of the failed transaction may be saved. A driv
 must still be told, by the next statement.
 """
 
+import itertools
 import os
 import signal
 
@@ -29,7 +30,7 @@ def meet_outage(_, db):
 
 
 server, wrong = serve("--turn-lease", "0"), []
-cases = [(driver, fault, begin) for driver in (connect, Db) for fault in (lose_commit, meet_outage) for begin in ("", " IMMEDIATE")]
+cases = itertools.product([connect, Db], [lose_commit, meet_outage], ["", " IMMEDIATE"])
 for number, (driver, fault, begin) in enumerate(cases):
     name = f"shop{number}"
     cold = f"CREATE TABLE cold AS {SERIES % 300} SELECT randomblob(900) AS v FROM q"

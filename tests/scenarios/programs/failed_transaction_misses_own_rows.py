@@ -32,8 +32,9 @@ int begin(void *db) {
 
 
 def set_up(name):
+    view = "CREATE VIEW lines AS SELECT * FROM log"
     cold = f"CREATE TABLE cold AS {SERIES % 300} SELECT randomblob(900) AS v FROM q"
-    elsewhere(name, "CREATE TABLE log(line)", "CREATE TABLE rooms AS SELECT 1 AS n", "CREATE VIEW lines AS SELECT * FROM log", cold)
+    elsewhere(name, "CREATE TABLE log(line)", "CREATE TABLE rooms AS SELECT 1 AS n", view, cold)
 
 
 def meet_outage(db):

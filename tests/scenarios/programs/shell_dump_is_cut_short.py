@@ -26,4 +26,4 @@ lines = shell.stdout.read().splitlines()
 said, code = shell.stderr.read(), shell.wait()
 rows = 1 + sum(it.startswith("INSERT") for it in lines)
 other = [it for it in lines if not it.startswith("INSERT")]
-verdict(code == 0 and rows < ROWS and not said and not other, f"exit {code}, {rows} of {ROWS} rows, and it said {said!r}, {other}")
+verdict(code == 0 and rows < ROWS and not said and not other, f"exit {code}, {rows} of {ROWS} rows; it said {said!r}, {other}")

@@ -40,8 +40,8 @@ def imported(fault):
     name = fault.__name__
     elsewhere(name, "CREATE TABLE guests(name TEXT, batch INT)")
     os.mkfifo(f"{TMP}/{name}.csv")
-    steps = [f".load {extension()}", f".open file:{name}?vfs=pagefold", ".timeout 30000", f".import --csv {TMP}/{name}.csv guests"]
-    shell = spawn(["env", "PAGEFOLD_TIMEOUT=1s", "sqlite3", "-bail", ":memory:", *steps], stdin=subprocess.DEVNULL)
+    steps = [f".load {extension()}", f".open file:{name}?vfs=pagefold", ".timeout 30000", f".import --csv {name}.csv guests"]
+    shell = spawn(["env", "PAGEFOLD_TIMEOUT=1s", "sqlite3", "-bail", ":memory:", *steps], stdin=subprocess.DEVNULL, cwd=TMP)
     with open(f"{TMP}/{name}.csv", "w") as rows:
         rows.writelines(f"guest {n},1\n" for n in range(ROWS))
         rows.flush()

@@ -39,4 +39,4 @@ add = "INSERT INTO orders(note) VALUES (begins_outage(?))"
 app.execute(add, [False])
 outcome = attempt(app, add, [True])
 attempt(app, "PRAGMA user_version")
-verdict(asked != ["user_version"] or "IOERR_FSYNC" not in outcome, f"it was asked about {asked}; an unknown outcome gave {outcome}")
+verdict(asked != ["user_version"] or "IOERR_FSYNC" not in outcome, f"asked about {asked}; an unknown outcome gave {outcome}")

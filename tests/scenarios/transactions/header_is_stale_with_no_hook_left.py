@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""`PRAGMA user_version` reads the past, if a trace callback is set inside a transaction beside a progress handler or in plain mode.
+"""`PRAGMA user_version` reads the past, if a trace callback is set in a transaction beside a progress handler or in plain mode.
 
 The database is attached to `:memory:`, and the transaction ends with locking_mode=EXCLUSIVE. Cause: a pragma that was prepared
 earlier is answered from page 1, and no hook of the extension's is left.

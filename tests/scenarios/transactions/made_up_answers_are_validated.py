@@ -57,4 +57,5 @@ need(raced >= 30, f"the rival committed only {raced} times")
 
 db, rival = connect("shop"), connect("shop")
 searches = [commits(db, ["BEGIN IMMEDIATE", "SELECT * FROM notes('sea')", "rival", WRITE])[0] for _ in range(5)]
-verdict(stale or starved or not any(searches), f"{len(stale)} of {raced} were stale {stale[:3]}; {starved} never committed; {searches}")
+summary = f"{len(stale)} of {raced} were stale {stale[:3]}; {starved} never committed; the searches did: {searches}"
+verdict(stale or starved or not any(searches), summary)

@@ -240,8 +240,8 @@ impl Connection {
     }
 
     /// For how long to wait out an outage whose error the application might not hear.
-    pub fn patience(&self) -> std::time::Duration {
-        crate::busy::patience(&self.session.process.network)
+    pub fn longest_outage(&self) -> std::time::Duration {
+        crate::busy::longest_outage(&self.session.process.network)
     }
 
     /// Whether that page then has another cookie for the schema.

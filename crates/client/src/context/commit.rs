@@ -20,7 +20,7 @@ use pagefold_transaction::{Conversion, FileState, OnlineChange, Parcel, Plan, Sa
 
 use super::TransactionContext;
 use super::upload::Upload;
-use crate::busy::{WaitForRoom, patience};
+use crate::busy::{WaitForRoom, longest_outage};
 use crate::net::{Deadline, Network, Outcome, Retry};
 use crate::unsettled::Sent;
 use crate::{At, BusyHandler, Error, Voucher, cache};
@@ -47,8 +47,8 @@ impl Attempts {
     /// Whether to go on after this error, for a caller who might not hear of it. If so, it has paused.
     fn outwaits(&mut self, error: &Error, network: &Network, busy_handler: &dyn BusyHandler) -> bool {
         let goes_on = matches!(error, Error::Unavailable(_) | Error::Busy(_))
-            && self.outage.get_or_insert_with(Instant::now).elapsed() < patience(network)
-            && busy_handler.is_patient();
+            && self.outage.get_or_insert_with(Instant::now).elapsed() < longest_outage(network)
+            && busy_handler.outwaits_outages();
         if goes_on {
             thread::sleep(PAUSE_AFTER_REFUSAL);
         }

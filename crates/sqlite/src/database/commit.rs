@@ -305,7 +305,7 @@ impl Database {
         let shortened =
             if (1..self.connection.size()).contains(&size) { self.connection.truncate(size) } else { Ok(()) };
         let commits = self.connection.stats().commits;
-        self.waiter.patience = self.patience_of_commit();
+        self.waiter.commit_wait = self.wait_of_commit();
         let result = shortened.and_then(|()| self.connection.commit(&mut self.waiter));
         if self.connection.stats().commits > commits || matches!(result, Err(Error::Unknown(_))) {
             crate::unreported::note_commit();

@@ -10,7 +10,7 @@ use pagefold_callbacks::{Failure, HostView, StatementView};
 use pagefold_client::Error;
 
 use super::Database;
-use crate::busy_handler::Patience;
+use crate::busy_handler::CommitWait;
 use crate::host::{Host, Statement};
 use crate::runtime::Habit;
 use crate::{caller, ffi, shell};
@@ -48,7 +48,7 @@ impl Database {
     /// Whether to try a read again that has failed for so long, since its error might pass for the end of the rows.
     pub(super) fn outwaits_read(&self, error: &Error, waited: Duration) -> bool {
         matches!(error, Error::Unavailable(_) | Error::Busy(_))
-            && waited < self.connection.patience()
+            && waited < self.connection.longest_outage()
             && self.host.is_some_and(|host| {
                 self.machine.is_past_first_row(&host)
                     && !caller::reports_every_row()
@@ -57,15 +57,15 @@ impl Database {
     }
 
     /// How the commit that is beginning is to wait for an outage to end.
-    pub(super) fn patience_of_commit(&self) -> Patience {
+    pub(super) fn wait_of_commit(&self) -> CommitWait {
         match self.host {
             Some(host) if self.writer_rule.habit.hides_failed_commit() && host.is_committing() => {
-                Patience::Long
+                CommitWait::Long
             }
             Some(host) if host.running().any(|it| it.answers_before_it_ends()) => {
-                Patience::LongUnlessReported
+                CommitWait::LongUnlessReported
             }
-            _ => Patience::Usual,
+            _ => CommitWait::Usual,
         }
     }
 
