@@ -4,57 +4,72 @@
 
 use crate::{HostView, StatementView};
 
-/// The statements with columns that are under way, each with its count of opcodes before its first step.
-/// SQLite adds to that as a step returns.
+/// With more runs than this, some may be of statements that have been finalized.
+const MOST_UNCHECKED: usize = 16;
+
+/// The runs of the statements with columns that are under way.
 #[derive(Default)]
-pub struct Answers(Vec<(usize, u32)>);
+pub struct Answers(Vec<Run>);
+
+struct Run {
+    statement: usize,
+    /// Its count of opcodes before its first step. SQLite adds to that as a step returns.
+    steps: u32,
+    /// How often it has been prepared again by then, at least.
+    reprepares: u32,
+}
 
 impl Answers {
-    pub fn note_start<'a>(&mut self, statement: impl StatementView<'a>) {
-        self.forget(statement);
-        if statement.returns_rows() {
-            self.0.push((statement.id(), statement.steps()));
+    pub fn note_start<H: HostView>(&mut self, host: &H, statement: H::Statement<'_>) {
+        if self.0.len() > MOST_UNCHECKED {
+            self.keep_running(host);
         }
+        self.begin(statement, statement.steps(), statement.reprepares());
     }
 
     /// One that was busy, or has met a new schema, may go on with no new start.
     pub fn note_end<'a>(&mut self, statement: impl StatementView<'a>) {
-        let goes_on = match statement.is_running() {
-            true => !statement.may_be_at_a_row(),
-            false => statement.is_expired(),
-        };
-        if goes_on {
-            self.note_start(statement);
+        if statement.is_running() && !statement.may_be_at_a_row() {
+            self.begin(statement, statement.steps(), statement.reprepares());
+        } else if !statement.is_running() && statement.is_expired() {
+            self.begin(statement, statement.steps(), statement.reprepares() + 1);
         } else {
-            self.forget(statement);
+            self.0.retain(|run| run.statement != statement.id());
         }
     }
 
     /// Statements have gone unheard. One that is being stepped, and is not known, is taken to have just started.
     pub fn catch_up(&mut self, host: &impl HostView) {
-        self.0.retain(|(id, _)| host.running().any(|it| it.id() == *id));
-        for statement in host.running().filter(|it| it.returns_rows()) {
-            if self.steps_before(statement).is_none() {
-                let so_far = u32::from(statement.may_be_at_a_row());
-                self.0.push((statement.id(), statement.steps().wrapping_sub(so_far)));
+        self.keep_running(host);
+        for statement in host.running() {
+            if self.run_of(statement).is_none() {
+                let steps = statement.steps().wrapping_sub(statement.may_be_at_a_row().into());
+                self.begin(statement, steps, statement.reprepares());
             }
         }
     }
 
     /// Whether the application is stepping a statement that has given a row, and has started no other inside it.
     pub fn is_past_first_row<H: HostView>(&self, host: &H) -> bool {
-        let has_answered =
-            |it: H::Statement<'_>| self.steps_before(it).is_some_and(|steps| steps != it.steps());
         let mut stepped =
             host.running().filter(|it| !it.may_be_at_a_row() && !it.looks_like_a_modules()).peekable();
-        stepped.peek().is_some() && stepped.all(has_answered)
+        stepped.peek().is_some()
+            && stepped.all(|it| self.run_of(it).is_some_and(|run| run.steps != it.steps()))
     }
 
-    fn steps_before<'a>(&self, statement: impl StatementView<'a>) -> Option<u32> {
-        self.0.iter().find(|(id, _)| *id == statement.id()).map(|(_, steps)| *steps)
+    fn begin<'a>(&mut self, statement: impl StatementView<'a>, steps: u32, reprepares: u32) {
+        self.0.retain(|run| run.statement != statement.id());
+        if statement.returns_rows() {
+            self.0.push(Run { statement: statement.id(), steps, reprepares });
+        }
     }
 
-    fn forget<'a>(&mut self, statement: impl StatementView<'a>) {
-        self.0.retain(|(id, _)| *id != statement.id());
+    fn run_of<'a>(&self, statement: impl StatementView<'a>) -> Option<&Run> {
+        let run = self.0.iter().find(|run| run.statement == statement.id());
+        run.filter(|run| statement.returns_rows() && statement.reprepares() >= run.reprepares)
+    }
+
+    fn keep_running(&mut self, host: &impl HostView) {
+        self.0.retain(|run| host.running().any(|it| it.id() == run.statement));
     }
 }

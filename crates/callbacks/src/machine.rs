@@ -200,7 +200,7 @@ impl<H: HostView> Machine<H> {
     /// A statement is starting. If it must not run, this says why, and how to stop it.
     pub fn note_start(&mut self, host: &H, statement: H::Statement<'_>) -> Option<(Failure, Recovery)> {
         self.stepping = Some(statement.id());
-        self.answers.note_start(statement);
+        self.answers.note_start(host, statement);
         self.is_rollback_owed = self.is_rollback_owed && !(host.autocommit() && statement.begins());
         // Another file could commit before any call to this one that can stop it. And each repeat of a commit that has
         // got as far as the sync leaves a super-journal behind.

@@ -292,7 +292,7 @@ def a_program_that_never_rolls_back_recovers_though_each_job_has_a_definition():
 def queries_do_not_grow_stale_in_a_failed_transaction_that_is_never_rolled_back():
     with clients(LOG) as (db, other):
         db.isolation_level = ""
-        assert failure_of(db, FIRST_HALF) == 0
+        assert failure_of(db, "CREATE TABLE notes(n)", "INSERT INTO notes VALUES (1)") == 0
         fail_a_read(db)
         assert failure_of(db, OPEN_QUERY) == SQLITE_INTERRUPT
         for count in 1, 2, 3:

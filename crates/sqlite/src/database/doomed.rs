@@ -74,6 +74,17 @@ impl Database {
         }
     }
 
+    /// The same for one that has just been found unheard. It is refused as it comes to the file.
+    pub(super) fn limit_unheard_leniency(&mut self, host: &Host) {
+        let was_lenient = self.machine.is_lenient();
+        let is_stepped = |it: &Statement<'_>| !it.may_be_at_a_row();
+        host.running().filter(is_stepped).for_each(|it| self.limit_leniency(host, it));
+        if was_lenient && !self.machine.is_lenient() && self.machine.is_locked() {
+            host.release_memory();
+            self.machine.heed(Err(Error::Busy("an earlier error has undone the transaction".into())));
+        }
+    }
+
     /// Fails a transaction whose hold has been ended, or that has lost the lock and is about to commit other files alone. This
     /// file would be told of that too late, or never. Says whether the statement has been made to fail.
     pub(super) fn stop_if_hold_is_over(&mut self, host: &Host, statement: Statement<'_>) -> bool {

@@ -85,7 +85,10 @@ impl Database {
         {
             self.leftover.note_unheard_spell(&host);
         }
-        self.host.inspect(|host| self.suspect_made_up_answer(host));
+        if let Some(host) = self.host {
+            self.suspect_made_up_answer(&host);
+            self.limit_unheard_leniency(&host);
+        }
         self.follow_check(None);
         (self.may_reach_sequences, self.may_have_asked_version) = (true, true);
         self.connection.set_hides_sequences(false);
