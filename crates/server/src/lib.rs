@@ -38,5 +38,6 @@ pub use metrics::monitor::metrics_response;
 pub use ownership::RelayCount;
 pub use pagefold_history::{DiskCache, Options, Presents};
 pub use placement::Usage;
+pub use provenance::contact::users_of;
 pub use provenance::whereabouts::Places;
 pub use server::{Config, Server, StartError};

@@ -22,7 +22,7 @@ const TO_TAKE_PACK_STORE: Duration = Duration::from_secs(8);
 /// It says up to what time each was recovered, and can be run again after an interruption. Databases that the cluster
 /// has are left alone, or with --verify or --only have their damaged packs put back. An etcd group whose three disks are empty is founded anew. If another cluster still uses this
 /// cluster's pack store, it loses the databases that are recovered here. So unless its servers are known to have ended, this asks first
-/// at a terminal, and otherwise needs --accept-two-histories.
+/// at a terminal, and otherwise needs --accept-two-histories. So it does if --from names a pack store whose cluster shows signs of life.
 #[derive(clap::Args)]
 pub struct Args {
     /// A backup, or a dead cluster's pack store, as seen from this machine; for several cells, a line for each etcd group [default: this cluster's pack store]
@@ -43,8 +43,8 @@ pub struct Args {
     yes: bool,
     // Gains a recovery when nothing can show that the old cluster has stopped. Off because one that runs would fork the
     // history. Turn it on once you have stopped it yourself. See journal/two-histories.md.
-    /// Take databases from a cluster on this pack store that may be running. Whatever that has committed since its last
-    /// checkpoint, or commits while it is cut off, is then not in them
+    /// Take or copy databases from the pack store of a cluster that may be running. Whatever that has committed since its
+    /// last checkpoint, or goes on to commit, is then not in them
     #[arg(long)]
     accept_two_histories: bool,
     /// The cluster's pack store is lost, and not just unmounted: take the one that the servers have now in its place
@@ -81,6 +81,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let (cluster, progress) = (Cluster::new(admin()?), Progress::default());
     let options = Options {
+        find_users: Some(|store, own| Box::pin(pagefold_server::users_of(store, own))),
         is_agreed: args.accept_two_histories,
         new_pack_store: args.new_pack_store,
         verify: args.verify,

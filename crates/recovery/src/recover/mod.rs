@@ -16,14 +16,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::Error::Invalid;
 use pagefold_client::{Listing, Name, Partial};
 use pagefold_format::{DatabaseId, Locator, Timestamp, Version, words};
 use pagefold_history::{Checkpoint, Damage, DatabaseLabel, Now, Supply};
 use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State, Untold};
-use pagefold_store::PackStore;
+use pagefold_store::{PackError, PackStore};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -55,6 +55,10 @@ pub enum Choose {
     Last,
 }
 
+/// Gives the servers that may be using a pack store, each with whether it takes calls. It leaves out the cluster with some addresses.
+pub type FindUsers =
+    for<'a> fn(&'a dyn PackStore, &'a [String]) -> BoxFuture<'a, Result<Vec<(String, bool)>, PackError>>;
+
 /// How to recover.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -66,6 +70,8 @@ pub struct Options {
     pub histories: Vec<Choose>,
     /// Is asked before databases are taken from a cluster that may be alive. It may block.
     pub confirm: Option<fn(&str) -> bool>,
+    /// Is asked before databases are copied from a pack store that is no backup.
+    pub find_users: Option<FindUsers>,
     /// Whether the operator has agreed beforehand, and vouches that old servers which do not answer are down.
     pub is_agreed: bool,
     /// Whether the operator says that the cluster's pack store is lost, if no server finds it.
@@ -109,6 +115,8 @@ struct Recovery<'a> {
     cluster: &'a Cluster,
     options: &'a Options,
     own: Source<'a>,
+    /// What `--from` names.
+    other: Option<Source<'a>>,
     inventory: BTreeMap<DatabaseId, (Listing, State)>,
     /// Nothing is done for a database that has, or had, an id in one of these groups.
     down: Down,
@@ -250,6 +258,7 @@ async fn survey_and_recover(
         cluster,
         options,
         own,
+        other,
         inventory,
         down,
         outage,

@@ -1,4 +1,4 @@
-//! Taking databases from another cluster on the same pack store, which may be alive.
+//! Taking or copying databases from the pack store of another cluster, which may be alive.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,9 +22,7 @@ impl Recovery<'_> {
 
     /// How long ago that was, if it seems to be alive.
     fn silence(&self, id: DatabaseId) -> Option<Duration> {
-        let seen = self.used_elsewhere(id)?;
-        Some(Duration::from_micros(self.now.earliest.0.saturating_sub(seen.0)))
-            .filter(|it| *it < SILENCE_OF_THE_DEAD)
+        Some(self.since(self.used_elsewhere(id)?)).filter(|it| *it < SILENCE_OF_THE_DEAD)
     }
 
     /// The ids that are taken from a cluster that may be alive. A long silence proves nothing: either clock may be
@@ -44,7 +42,10 @@ impl Recovery<'_> {
     /// ago. Unless an old cluster can be shown to be down, nothing goes without their word.
     pub(super) async fn confirm(&self, plans: &[Plan<'_>]) -> Result<(), Error> {
         let needs_word = !self.options.is_agreed && !self.to_call_about(plans).is_empty();
-        let doubt = if needs_word { self.call_others(Vec::new()).await? } else { None };
+        let mut doubt = if needs_word { self.call_others(Vec::new()).await? } else { None };
+        if doubt.is_none() && !self.options.is_agreed {
+            doubt = self.life_in_source(plans).await?;
+        }
         let question = match (self.use_of_late(plans), &doubt) {
             (None, None) => return Ok(()),
             (in_use, _) => in_use.into_iter().chain(doubt.clone()).collect::<Vec<_>>().join(" "),
@@ -63,6 +64,42 @@ impl Recovery<'_> {
             )));
         }
         Ok(())
+    }
+
+    /// Says in words if the cluster that databases are copied from shows signs of life. Nothing stops that one.
+    ///
+    /// A backup has none to show, and a drill is the recovery of a running cluster's. What this cluster has had is only repaired.
+    async fn life_in_source(&self, plans: &[Plan<'_>]) -> Result<Option<String>, Error> {
+        let Some((source, find_users)) =
+            self.other.filter(|it| !it.survey.is_backup()).zip(self.options.find_users)
+        else {
+            return Ok(None);
+        };
+        let is_new = |plan: &&Plan| {
+            plan.rescue.beside.is_none() && !plan.rescue.ids().any(|id| self.inventory.contains_key(&id))
+        };
+        let ids = plans.iter().filter(is_new).flat_map(|plan| plan.rescue.ids());
+        let Some(last_use) = ids.filter_map(|id| source.survey.last_use(id)).max() else { return Ok(None) };
+        let own = self.cluster.call(|admin| admin.servers()).await?;
+        let mut servers = find_users(&**source.store, &own).await?;
+        let silence = self.since(last_use);
+        let sign = if servers.iter().any(|(_, takes_calls)| *takes_calls) {
+            servers.retain(|(_, takes_calls)| *takes_calls);
+            "is running".into()
+        } else if !servers.is_empty() && silence < SILENCE_OF_THE_DEAD {
+            format!("was using that pack store {} s ago, and may be running", silence.as_secs())
+        } else {
+            return Ok(None);
+        };
+        Ok(Some(format!(
+            "The cluster that these databases are copied from {sign} at {}. Nothing stops it, and this one never gets its \
+             later commits, so make sure that it is down.",
+            some_of(&Vec::from_iter(servers.into_iter().map(|(server, _)| server)))
+        )))
+    }
+
+    fn since(&self, time: Timestamp) -> Duration {
+        Duration::from_micros(self.now.earliest.0.saturating_sub(time.0))
     }
 
     fn use_of_late(&self, plans: &[Plan<'_>]) -> Option<String> {
@@ -108,13 +145,17 @@ impl Recovery<'_> {
             }
             Err(error) => return Err(error.into()),
         };
-        let more = if servers.len() > MOST_NAMED { " and others" } else { "" };
         Ok((!servers.is_empty()).then(|| {
             format!(
-                "The old cluster {state} at {}{more}. This one never gets its latest commits, nor those that it goes on \
+                "The old cluster {state} at {}. This one never gets its latest commits, nor those that it goes on \
                  taking if it is cut off from the pack store, so make sure that it is down.",
-                servers[..servers.len().min(MOST_NAMED)].join(", ")
+                some_of(&servers)
             )
         }))
     }
+}
+
+fn some_of(servers: &[String]) -> String {
+    let more = if servers.len() > MOST_NAMED { " and others" } else { "" };
+    servers[..servers.len().min(MOST_NAMED)].join(", ") + more
 }

@@ -112,9 +112,20 @@ impl Contact {
         format!("{FOLDER}/{}", Locator::start_of(group))
     }
 
+    /// For an operator.
+    pub fn describe(&self) -> String {
+        format!("{} on {}", self.address, self.host)
+    }
+
     /// Whether its address surely means here what it meant to its server.
     pub fn is_in_this_network(&self) -> bool {
         self.network.is_some() && self.network == network()
+    }
+
+    /// Whether its server has taken over from one with the same place. Host names and addresses are the same in many a cluster, so
+    /// that must be of its own cluster, or have had the very socket that it has now.
+    pub fn succeeds(&self, earlier: &Self) -> bool {
+        earlier.secret == self.secret || earlier.is_in_this_network()
     }
 
     /// Its folder, and the start of the names of all that were left by servers in the same place.
@@ -251,17 +262,38 @@ pub fn signature(secret: &Secret, proof: blake3::Hash, word: &[u8]) -> blake3::H
     )
 }
 
-/// Every contact that can be read, with its object's name.
-pub async fn read_contacts(store: &dyn PackStore, folder: &str) -> Result<Vec<(String, Contact)>, PackError> {
-    let read = async |name: String| match store.get(&name).await {
-        Ok(bytes) => Ok(postcard::from_bytes(&bytes).ok().map(|contact| (name, contact))),
+/// Nothing if it is gone, or can't be read.
+pub async fn read_contact(store: &dyn PackStore, name: &str) -> Result<Option<Contact>, PackError> {
+    match store.get(name).await {
+        Ok(bytes) => Ok(postcard::from_bytes(&bytes).ok()),
         Err(PackError::Missing(_)) => Ok(None),
         Err(error) => Err(error),
-    };
+    }
+}
+
+/// Every contact that can be read, with its object's name.
+pub async fn read_contacts(store: &dyn PackStore, folder: &str) -> Result<Vec<(String, Contact)>, PackError> {
+    let read =
+        async |name: String| Ok::<_, PackError>(read_contact(store, &name).await?.map(|it| (name, it)));
     let listed = store.list(folder).await?.into_iter().filter(|it| !it.is_unfinished());
     let reads: Vec<_> = listed.map(|it| read(it.name).boxed()).collect();
     let contacts: Vec<_> = stream::iter(reads).buffer_unordered(AT_ONCE).try_collect().await?;
     Ok(contacts.into_iter().flatten().collect())
+}
+
+/// Calls the servers that have left a contact in some pack store, and gives each that may be running with whether it has taken
+/// the call. It leaves out the cluster of any that answers at one of the `own` addresses.
+pub async fn users_of(store: &dyn PackStore, own: &[String]) -> Result<Vec<(String, bool)>, PackError> {
+    let contacts = read_contacts(store, FOLDER).await?;
+    let probes: Vec<_> = contacts.iter().map(|(_, it)| it.probe().boxed()).collect();
+    let outcomes: Vec<_> = stream::iter(probes).buffered(AT_ONCE).collect().await;
+    let is_own = |secret| {
+        outcomes.iter().any(|(it, outcome)| {
+            it.secret == secret && *outcome == Outcome::Done && own.contains(&it.address)
+        })
+    };
+    let others = outcomes.iter().filter(|(it, outcome)| *outcome != Outcome::Gone && !is_own(it.secret));
+    Ok(others.map(|(it, outcome)| (it.describe(), *outcome != Outcome::Unknown)).collect())
 }
 
 pub fn host_name() -> String {

@@ -26,7 +26,7 @@ use crate::node::Node;
 use crate::peers::members::Members;
 use crate::provenance::contact::{
     ASKING, AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, ORIGINAL, Outcome, Question, STRANGER,
-    Secret, bound, host_name, read_contacts, secret_key, signature,
+    Secret, bound, host_name, read_contact, read_contacts, secret_key, signature,
 };
 use crate::provenance::identity::Run;
 use crate::provenance::marks::Marked;
@@ -135,7 +135,7 @@ impl<'a> Contacts<'a> {
         }
     }
 
-    /// Stores it, unless it is there, in place of any that an earlier server in the same place has left.
+    /// Stores it, unless it is there, in place of any that its own predecessor has left.
     pub async fn store_contact(self) -> Result<(), Refusal> {
         let has_tls = self.members.security.get().is_some_and(|it| it.identity.is_some());
         let contact = Contact::new(self.address.clone(), self.secret().await?, self.run.number(), has_tls);
@@ -148,7 +148,13 @@ impl<'a> Contacts<'a> {
         if store.get(&name).await.is_err() {
             store.put(&name, bytes.into()).await.map_err(later)?;
             for earlier in store.list(&folder).await.map_err(later)? {
-                if earlier.name.starts_with(&start) && earlier.name != name {
+                if earlier.name.starts_with(&start)
+                    && earlier.name != name
+                    && read_contact(store, &earlier.name)
+                        .await
+                        .map_err(later)?
+                        .is_none_or(|it| contact.succeeds(&it))
+                {
                     store.delete(&earlier.name).await.map_err(later)?;
                 }
             }
@@ -191,7 +197,7 @@ impl<'a> Contacts<'a> {
         ids.iter().for_each(|id| groups.entry(self.groups.number_of(*id)).or_default().push(*id));
         let groups: Vec<_> = groups.into_values().collect();
         let unknown = join_all(clusters.values().map(|it| call_cluster(it, &groups))).await;
-        Ok(unknown.concat().into_iter().map(|it| format!("{} on {}", it.address, it.host)).collect())
+        Ok(unknown.concat().into_iter().map(Contact::describe).collect())
     }
 
     /// Deletes the other clusters' contacts. Any server that is running after all puts its own back.
