@@ -87,7 +87,7 @@ The copy can't be told, but the loss is not needed. A copy that only commits and
 A disk becomes known if it is the first, if its server runs beside a known one, or by `--forget-stopped-servers`, which already was the operator's word that the earlier servers will not return.
 We had set the unknown `--data` aside because a pool that replaces a lost rack has it too. That mattered when the server was to stop. Now such a pool serves at once, and needs one word before it erases.
 
-**The assumption: one commit store is never started twice.** A copy on cloned disks, or on the original's own servers, reads the very bytes of a restart, and a fencing token would be copied with them. So it may delete, as may any copy that runs for longer than the window.
+**The assumption: one commit store is never started twice.** A copy on cloned disks, or on the original's own servers, reads the very bytes of a restart, and a fencing token would be copied with them. So it may delete. One on new disks [no longer does](bugs/copy-on-new-disks-collects-history.md), however long it runs.
 The same goes for `server/copy_under_same_urls_takes_address`: its client has seen nothing that the copy lacks, so nothing that either knows differs from a restart. A copy of PostgreSQL takes such a commit too.
 
 ## An independent check

@@ -74,6 +74,7 @@ pub(crate) struct Maintenance {
     pub left_open: Mutex<Option<Duration>>,
     /// The limit on the packs' size for which a commit was last refused, and when.
     over_limit: Mutex<Option<(u64, Instant)>>,
+    pub sparing: std::sync::OnceLock<crate::collect::Sparing>,
     /// Whether new layers are announced to a follower.
     pub is_followed: AtomicBool,
     has_panicked: Arc<AtomicBool>,
@@ -95,6 +96,7 @@ impl Maintenance {
             grace_ends: Mutex::new(Instant::now() + grace),
             left_open: Default::default(),
             over_limit: Default::default(),
+            sparing: Default::default(),
             is_followed: Default::default(),
             has_panicked: Default::default(),
             awaited: Default::default(),

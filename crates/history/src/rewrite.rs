@@ -11,6 +11,9 @@ use crate::layer::{Layer, LayerId};
 use crate::manifest::Manifest;
 use crate::merge::Closing;
 
+/// An operator's word to one server reaches the others within this.
+const TO_STOP_SPARING: std::time::Duration = std::time::Duration::from_secs(8);
+
 /// While nothing else changes, a database is judged this many times in a window.
 const JUDGEMENTS_PER_WINDOW: u64 = 32;
 /// What is being merged is stored twice, so a merge takes no more than one part in this many of a large history.
@@ -43,10 +46,28 @@ enum Rewrite {
 }
 
 impl Collector<'_> {
+    async fn unless_sparing(self) -> Result<(), Error> {
+        let began = Instant::now();
+        while self.is_sparing() {
+            if began.elapsed() > TO_STOP_SPARING {
+                return Err(Error::Invalid(
+                    "nothing is purged, since this cluster has started again on new disks alone, and may be a copy. If the \
+                     earlier servers will never start again, add --forget-stopped-servers"
+                        .into(),
+                ));
+            }
+            tokio::time::sleep(TO_STOP_SPARING / 50).await;
+        }
+        Ok(())
+    }
+
     /// Collects, moves a layer or merges, if any is due. Says whether one was. Nothing after `horizon` counts as expired.
     pub(crate) async fn rewrite(self, wanted: Wanted, horizon: Timestamp) -> Result<bool, Error> {
-        let mut judged = self.0.maintenance.rewriting.lock().await;
-        let is_in_grace = Instant::now() < *self.0.maintenance.grace_ends.lock();
+        if wanted == Wanted::ToPurge {
+            self.unless_sparing().await?;
+        }
+        let (mut judged, is_sparing) = (self.0.maintenance.rewriting.lock().await, self.is_sparing());
+        let is_in_grace = is_sparing || Instant::now() < *self.0.maintenance.grace_ends.lock();
         if !is_in_grace {
             Box::pin(self.tidy_pinned(wanted == Wanted::ToPurge)).await?;
         }
@@ -55,7 +76,7 @@ impl Collector<'_> {
             horizon: if is_in_grace { Timestamp(0) } else { self.0.times().horizon().min(horizon) },
             spared: self.0.versions.pins.highest_horizon(true),
             pinned: self.0.versions.pins.highest_horizon(false),
-            limit: self.0.passed_limit(),
+            limit: self.0.passed_limit().filter(|_| !is_sparing),
             is_full: self.0.whereabouts().is_short_of_room(),
             is_asked: wanted != Wanted::InBackground,
             is_purge: wanted == Wanted::ToPurge,

@@ -47,7 +47,13 @@ impl Collector<'_> {
     pub(crate) async fn sweep(self) -> Result<(), Error> {
         let _sweeping = self.0.maintenance.sweeping.lock().await;
         self.0.checkpointer.iter().for_each(Checkpointer::end_old_loans);
-        let (abandoned, cut_off) = (self.0.layer_refs.abandoned(), self.0.layer_refs.abandoned_packs());
+        let (mut abandoned, mut cut_off) =
+            (self.0.layer_refs.abandoned(), self.0.layer_refs.abandoned_packs());
+        if self.is_sparing() {
+            for layers in [&mut abandoned, &mut cut_off] {
+                layers.retain(|layer, _| (layer.home, layer.epoch) == (self.0.id, self.0.epoch));
+            }
+        }
         if abandoned.is_empty() && cut_off.is_empty() {
             return Ok(());
         }

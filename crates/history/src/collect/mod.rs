@@ -47,7 +47,19 @@ struct Collection {
 #[derive(Clone, Copy)]
 pub struct Collector<'a>(pub(crate) &'a History);
 
+/// Says whether another cluster may still need all that earlier owners of a database have stored.
+pub type Sparing = Box<dyn Fn() -> bool + Send + Sync>;
+
 impl Collector<'_> {
+    /// For as long as this says so, no version is collected, no earlier owner's pack is deleted, and a purge fails.
+    pub fn spare_while(self, sparing: Sparing) {
+        _ = self.0.maintenance.sparing.set(sparing);
+    }
+
+    pub(crate) fn is_sparing(self) -> bool {
+        self.0.maintenance.sparing.get().is_some_and(|is_sparing| is_sparing())
+    }
+
     /// Carries out a plan, unless a reader or a hold has come for what it would give up.
     pub(crate) async fn collect(self, plan: Plan) -> Result<(), Error> {
         let Plan { horizon, through, unread, first_page, is_by_page, spares_pins } = plan;

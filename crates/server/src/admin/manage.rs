@@ -462,6 +462,7 @@ impl Node {
         nodes.extend(
             packs.into_iter().chain(cells).chain(backup).chain(region).chain(overload).chain(keyrings),
         );
+        nodes.extend(Newcomer::new(&self.groups, &self.heartbeat.cache).status());
         if let Err(detail) = self.upgrader().check().await {
             // An upgrade goes on to the next machine when all is healthy, so this must not count against that.
             nodes.push(NodeStatus { name: "upgrade".into(), role: "cluster".into(), healthy: true, detail });

@@ -17,6 +17,7 @@ use super::standby::BEAT_EVERY;
 use super::{OwnershipRecord, OwnershipState, Placed};
 use crate::commit_store::groups::Group;
 use crate::node::Node;
+use crate::provenance::newcomers::Newcomer;
 use crate::request::refusal;
 
 const EVERY: Duration = Duration::from_secs(10);
@@ -108,6 +109,8 @@ impl Node {
                 Placed::key(group, listing.id).set(None).await?;
                 key.set(None).await?;
             }
+            OwnershipState::Discarded(_)
+                if Newcomer::new(&self.groups, &self.heartbeat.cache).spares(listing) => {}
             _ => self.tidy_dropped(group, ownership, now).await?,
         }
         Ok(())

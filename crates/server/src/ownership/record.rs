@@ -365,6 +365,7 @@ impl Node {
             }
         };
         self.quarantine.remove(database);
+        Newcomer::new(&self.groups, &self.heartbeat.cache).spare(&ownership.listing, &history);
         let (head, epoch) = (history.head().version, history.epoch());
         let was_handed_over = matches!(old.state, OwnershipState::Vacant { successor: Some(_) });
         let owner = Owner::new(

@@ -2,16 +2,19 @@
 //!
 //! Servers on such a copy read what the original's would after a restart, but their disks are new. So a server is a
 //! *newcomer* until it has run beside one that is not, or an operator has said that the earlier ones are gone. A newcomer
-//! does everything but delete, inside its window, the history of a database that was there before it.
+//! does everything but delete or collect the history of a database that was there before it.
 //! See journal/copies-of-a-cluster.md.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::Timestamp;
+use pagefold_history::History;
 use pagefold_protocol::Refusal;
-use pagefold_protocol::admin::Listing;
+use pagefold_protocol::admin::{Listing, NodeStatus};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -32,18 +35,52 @@ pub struct Newcomer<'a> {
     own: Option<&'a Cache>,
     /// The date at this server's start.
     started: Timestamp,
+    was_known: &'a Arc<Mutex<Option<bool>>>,
 }
 
 impl<'a> Newcomer<'a> {
     pub fn new(groups: &'a Groups, cache: &'a OwnCache) -> Self {
-        Self { groups, own: cache.disk.get(), started: cache.since }
+        Self { groups, own: cache.disk.get(), started: cache.since, was_known: &cache.is_disk_known }
     }
 
     /// Ends once it is none.
     pub async fn settle_in(self) {
-        while !self.is_known().await.unwrap_or(false) {
+        while *self.was_known.lock() != Some(true) {
+            if let Ok(is_known) = self.is_known().await {
+                self.note(is_known);
+            }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    fn note(&self, is_known: bool) {
+        let mut was_known = self.was_known.lock();
+        *was_known = Some(is_known).max(*was_known);
+    }
+
+    /// Whether a database's history may be the original's too, as far as this server knows.
+    pub fn spares(&self, listing: &Listing) -> bool {
+        self.own.is_some() && listing.created < self.started && *self.was_known.lock() != Some(true)
+    }
+
+    /// For a database that this server has just taken over.
+    pub fn spare(&self, listing: &Listing, history: &History) {
+        if self.spares(listing) {
+            let was_known = self.was_known.clone();
+            history.collector().spare_while(Box::new(move || *was_known.lock() != Some(true)));
+        }
+    }
+
+    /// A line of the status. All is served meanwhile, and the pack store's own line says when that is filling.
+    pub fn status(&self) -> Option<NodeStatus> {
+        let detail = "the cluster has started again on new disks alone, so it may be a copy, and frees no history of its earlier \
+            databases. If the earlier servers will never start again, run `pagefold gc NAME --forget-stopped-servers --purge` once";
+        (*self.was_known.lock() == Some(false)).then(|| NodeStatus {
+            name: "disks".into(),
+            role: "cluster".into(),
+            healthy: true,
+            detail: detail.into(),
+        })
     }
 
     /// Fails unless this server may cut a database's history short.
@@ -61,7 +98,8 @@ impl<'a> Newcomer<'a> {
     /// Makes it none.
     pub async fn accept(&self) -> Result<(), Refusal> {
         let Some(own) = self.own else { return Ok(()) };
-        By::Known.key(&self.groups.first(), Some(own)).set(Some(own)).await
+        let noted = By::Known.key(&self.groups.first(), Some(own)).set(Some(own)).await;
+        noted.inspect(|()| self.note(true))
     }
 
     async fn is_known(&self) -> Result<bool, Refusal> {

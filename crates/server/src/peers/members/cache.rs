@@ -3,13 +3,14 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use pagefold_format::Timestamp;
 use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::MAX_ENTRIES;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell};
 use xxhash_rust::xxh3::xxh3_64;
@@ -68,6 +69,8 @@ pub struct OwnCache {
     pub since: Timestamp,
     /// The same record for its `--data`, which it has even without a cache, if its commit store is elsewhere.
     pub disk: OnceLock<Cache>,
+    /// Whether the cluster [knows](By::Known) that, once it has been asked.
+    pub is_disk_known: Arc<Mutex<Option<bool>>>,
     /// Told when the record turns out to be gone.
     pub forgotten: Notify,
     /// Set once no other cache is on record at this address. None can come while the server runs.
@@ -81,6 +84,7 @@ impl OwnCache {
             record: Cache { place, address },
             since: SystemClock.wall(),
             disk: OnceLock::new(),
+            is_disk_known: Arc::default(),
             forgotten: Notify::new(),
             is_alone: OnceCell::new(),
         }
