@@ -45,6 +45,8 @@ impl Scope {
     pub const CLEARING: &str = ".pagefold-clearing";
     /// The length of that tag.
     pub const CLEARING_TAG: usize = 17;
+    /// How much of the parent's name fits, since a name has 200 bytes at most.
+    pub const ROOM_FOR_CLEARED_PARENT: usize = 200 - Self::CLEARING_TAG - Self::CLEARING.len();
     /// How the name ends of a fork on which a migration is rehearsed. Before it stands its parent's name.
     pub const REHEARSAL: &str = ".pagefold-rehearsal";
 
@@ -52,9 +54,14 @@ impl Scope {
     pub fn covers(&self, name: &str) -> bool {
         let has =
             |name: &str| self.0.strip_suffix('*').map_or(name == self.0, |prefix| name.starts_with(prefix));
+        has(name) && Self::parent_of_working_copy(name).is_none_or(|parent| self.covers(parent))
+    }
+
+    /// If this is the name of either kind of fork, that of its parent, or as much as fits.
+    pub fn parent_of_working_copy(name: &str) -> Option<&str> {
         let tagged = name.strip_suffix(Self::CLEARING);
         let parent = tagged.and_then(|it| it.get(..it.len().checked_sub(Self::CLEARING_TAG)?));
-        has(name) && parent.or(name.strip_suffix(Self::REHEARSAL)).is_none_or(|parent| self.covers(parent))
+        parent.or(name.strip_suffix(Self::REHEARSAL))
     }
 
     /// What every name in scope starts with.

@@ -20,6 +20,7 @@ mod soundness;
 mod source;
 mod survey;
 mod thrift;
+mod working_copy;
 
 use std::process::ExitCode;
 

@@ -44,6 +44,11 @@ impl Admin {
         Self { client }
     }
 
+    /// The client that it asks through.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// Every database, in order of name.
     pub fn list(&self) -> Result<Vec<Listing>, Error> {
         self.list_under("")

@@ -171,8 +171,11 @@ impl Pass<'_> {
         for listing in lost.iter().filter(|it| !down.iter().any(|(group, _)| *group == it.group)) {
             self.problem(format!("{} is lost; run `pagefold recover`", listing.name));
         }
-        let is_kept = |state: &State| matches!(state, State::Live | State::Dropped { .. });
-        let mut databases: Vec<_> = inventory.into_iter().filter(|(_, state)| is_kept(state)).collect();
+        let is_kept = |(listing, state): &(Listing, State)| {
+            matches!(state, State::Live | State::Dropped { .. })
+                && pagefold_access::Scope::parent_of_working_copy(listing.name.as_str()).is_none()
+        };
+        let mut databases: Vec<_> = inventory.into_iter().filter(is_kept).collect();
         self.done.borrow_mut().databases = databases.len();
 
         let (mut runs, began) = (self.before.runs.clone(), self.now.latest);
@@ -201,7 +204,7 @@ impl Pass<'_> {
         while self.has_met_erasure.take() {
             let mut late = self.cluster.call(|admin| admin.inventory()).await?;
             let done = BTreeSet::from_iter(databases.iter().map(|(listing, _)| listing.id));
-            late.found.retain(|(listing, state)| is_kept(state) && !done.contains(&listing.id));
+            late.found.retain(|it| is_kept(it) && !done.contains(&it.0.id));
             if !late.down.is_empty() || rounds.next().is_none() {
                 self.problem("it may lack a fork of a database that was dropped for good meanwhile".into());
                 break;

@@ -7,7 +7,7 @@ use pagefold_recovery::region::visible_ties;
 
 use super::undrop::{actions_on, find_dropped};
 use crate::options::{admin, agrees};
-use crate::output;
+use crate::{output, working_copy};
 
 /// Drop a database. `undrop` brings it back, for as long as its retention window
 ///
@@ -45,6 +45,9 @@ pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
         None => delete(&admin, &name)?,
     };
     let unknown = || format!("one database named {name} is deleted, but others of that name may be left");
+    if id.is_none() {
+        working_copy::delete_all_of(&admin, &name).with_context(|| format!("{name} itself is deleted"))?;
+    }
     let left = dropped_ids(&admin, &name).with_context(unknown)?;
     // In this order, one that expires or is brought back meanwhile is not missed.
     if admin.clear(name.as_str()).with_context(unknown)? || was_lost {

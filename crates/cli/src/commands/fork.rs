@@ -3,15 +3,15 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, ensure};
 use pagefold_access::Scope;
-use pagefold_client::{Admin, At, Client, Connection, Error, Name, Purpose, Settings, Target};
+use pagefold_client::{Admin, At, Client, Connection, Name, Purpose, Settings, Target};
 use pagefold_format::header::{self, Header};
 use pagefold_format::{Label, Version};
 
 use super::create::download;
 use crate::options::{self, When, busy_handler};
-use crate::output;
 use crate::pattern::CLEARING;
 use crate::scrub::scrub;
+use crate::{output, working_copy};
 
 /// Make a new database from one version of another, without copying it
 ///
@@ -36,6 +36,10 @@ pub struct Args {
 }
 
 pub fn run(Args { name, new, when, same_tenant }: Args) -> anyhow::Result<()> {
+    ensure!(
+        Scope::parent_of_working_copy(new.as_str()).is_none(),
+        "names like {new} are kept for Pagefold's working copies, which it deletes"
+    );
     // A client that has opened the parent before would ask twice if it is refused, and so be logged twice.
     let admin = Admin::new(Client::new(Settings::from_env()?)?);
     if same_tenant {
@@ -51,23 +55,18 @@ fn fork_without_remains(admin: &Admin, name: &Name, new: &Name, at: At) -> anyho
     let _reading = output::spinner("looking for what deleted rows have left");
     // A scope that covers both this and the new name must cover the parent's too.
     let separator = if new.as_str().starts_with(&format!("{name}.")) { '-' } else { '.' };
-    let room = Name::MAX_LENGTH - Scope::CLEARING_TAG - CLEARING.len();
+    let room = Scope::ROOM_FOR_CLEARED_PARENT;
     let prefix = format!(
         "{:.room$}{separator}{:.8}",
         name.as_str(),
         blake3::hash(new.as_str().as_bytes()).to_hex().as_str()
     );
-    let remove = |fork: &str| match admin.drop(fork) {
-        Err(Error::NotFound(_)) => Ok(()),
-        dropped => dropped.with_context(|| format!("cannot delete {fork}")),
-    };
     let between = format!("{prefix}{:08x}{CLEARING}", fastrand::u32(..));
     let version = match options::admin()?.inspect(name.as_str())?.locate(at) {
         Ok(commit) => commit.version,
         Err(error) => {
             // The owner is asked all the same, so that the attempt is in the cluster's log.
-            admin.fork_for_same_tenant(name.as_str(), &between, at)?;
-            return remove(&between).and(Err(error.into()));
+            return working_copy::with(admin, name.as_str(), at, &between, || Err(error.into()));
         }
     };
     let advice =
@@ -76,14 +75,13 @@ fn fork_without_remains(admin: &Admin, name: &Name, new: &Name, at: At) -> anyho
         return Ok(admin.fork_for_same_tenant(name.as_str(), new.as_str(), At::Version(version))?);
     };
     for left in admin.list_under(&prefix)?.iter().filter(|it| it.name.as_str().ends_with(CLEARING)) {
-        remove(left.name.as_str())?;
+        working_copy::delete(admin, left.name.as_str())?;
     }
     let between: Name = between.parse().with_context(advice)?;
-    admin.fork_for_same_tenant(name.as_str(), between.as_str(), At::Version(version))?;
-    let forked = (clearing.commit(&between)).and_then(|cleared| {
-        Ok(admin.fork_for_same_tenant(between.as_str(), new.as_str(), At::Version(cleared))?)
-    });
-    forked.and(remove(between.as_str()).with_context(|| format!("{new} has been made")))
+    working_copy::with(admin, name.as_str(), At::Version(version), between.as_str(), || {
+        let cleared = At::Version(clearing.commit(&between)?);
+        Ok(admin.fork_for_same_tenant(between.as_str(), new.as_str(), cleared)?)
+    })
 }
 
 /// A version without remains, and the pages in which that differs from the stored one.

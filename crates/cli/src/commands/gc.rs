@@ -7,8 +7,9 @@ use pagefold_recovery::region::may_be_follower;
 
 use super::follow::other_region;
 use crate::options::admin;
-use crate::output;
-use crate::scrub::{dividers, kept_keys};
+use crate::scrub::dividers;
+use crate::scrub::kept_keys::OldestVersion;
+use crate::{output, working_copy};
 
 const MOST_ROUNDS: u32 = 16;
 /// A purge waits for its own commits to leave a window as short as this.
@@ -69,17 +70,11 @@ struct Outcome {
 
 /// Returns what is left, in words. It does all that it can before it fails for what has to wait.
 fn purge(admin: &Admin, name: &Name, this_region_only: bool, daily: bool) -> anyhow::Result<Vec<String>> {
-    let zeroes = admin.storage(name.as_str())?.is_some_and(|it| it.zeroes);
-    // First, since it also checks the token, and may make the room for a commit.
-    let mut outcome = purge_region(admin, name)?;
-    if zeroes {
-        remove_keys(admin, name, daily, &mut outcome)
-            .context("the packs are purged, but the keys of some deleted rows may be left")?;
-    }
+    let outcome = purge_with_keys(admin, name, daily, Region::Own)?;
     let Outcome { mut notes, mut delays, follower } = outcome;
     notes.extend(admin.pack_stores().map(|stores| format!("Its packs are in {stores}.")));
     if let Some(url) = follower.filter(|_| !this_region_only) {
-        let theirs = purge_follower(admin, &url, name);
+        let theirs = purge_follower(admin, &url, name, daily);
         let theirs = theirs.with_context(|| {
             format!("{name} is purged here, but not in the follower at {url} (to leave that out, add --this-region-only)")
         })?;
@@ -95,28 +90,50 @@ fn purge(admin: &Admin, name: &Name, this_region_only: bool, daily: bool) -> any
     Ok(notes)
 }
 
-/// Takes the integer keys of deleted rows out of the newest version, and sees whether older ones still have any.
-fn remove_keys(admin: &Admin, name: &Name, daily: bool, outcome: &mut Outcome) -> anyhow::Result<()> {
-    let (cleared, info) = (dividers::clear(name)?, admin.info(name.as_str())?);
-    if info.retention > WINDOW_TO_WAIT_FOR {
-        match kept_keys::find(admin, &info)? {
-            Some(kept) if daily && kept.go_tomorrow => outcome.notes.push(format!("But {}.", kept.words)),
-            kept => outcome.delays.extend(kept.map(|it| it.words)),
-        }
-        outcome.notes.extend(cleared.map(|time| {
-            format!(
-                "Some deleted rows' integer keys were still in its tables until {}. A purge erases them once that is older than the window.",
-                output::time(time)
-            )
-        }));
-    } else if cleared.is_some() || info.oldest < info.head.version {
-        std::thread::sleep(info.retention);
-        *outcome = purge_region(admin, name)?;
+#[derive(Clone, Copy, PartialEq)]
+enum Region {
+    Own,
+    /// It gets the commits that clear keys from its source.
+    Follower,
+}
+
+/// Also takes the integer keys of deleted rows out of the newest version. What it says of keys is as of after its last purge.
+fn purge_with_keys(admin: &Admin, name: &Name, daily: bool, region: Region) -> anyhow::Result<Outcome> {
+    if !admin.storage(name.as_str())?.is_some_and(|it| it.zeroes) {
+        return purge_region(admin, name);
     }
-    Ok(())
+    const KEYS_LEFT: &str = "the packs are purged, but the keys of some deleted rows may be left";
+    let mut oldest = OldestVersion::of(admin, name);
+    let mut was_clear = oldest.keys().is_ok_and(BTreeSet::is_empty);
+    // Before the clearing, since it also checks the token, and may make the room for a commit.
+    let mut outcome = purge_region(admin, name)?;
+    let cleared = if region == Region::Own { dividers::clear(name).context(KEYS_LEFT)? } else { None };
+    let info = admin.info(name.as_str())?;
+    let waits = region == Region::Own && info.retention <= WINDOW_TO_WAIT_FOR;
+    if waits && (cleared.is_some() || info.oldest < info.head.version) {
+        std::thread::sleep(info.retention);
+        was_clear = oldest.keys().context(KEYS_LEFT)?.is_empty();
+        outcome = purge_region(admin, name)?;
+    }
+    // The oldest stored version lies between the oldest that could be opened before a purge and the oldest after it.
+    if !was_clear && oldest.keys().context(KEYS_LEFT)?.is_empty() {
+        outcome = purge_region(admin, name)?;
+    }
+    match oldest.kept_keys().context(KEYS_LEFT)? {
+        Some(kept) if daily && kept.go_tomorrow => outcome.notes.push(format!("But {}.", kept.words)),
+        kept => outcome.delays.extend(kept.map(|it| it.words)),
+    }
+    outcome.notes.extend(cleared.filter(|_| !waits).map(|time| {
+        format!(
+            "Some deleted rows' integer keys were still in its tables until {}. A purge erases them once that is older than the window.",
+            output::time(time)
+        )
+    }));
+    Ok(outcome)
 }
 
 fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<Outcome> {
+    working_copy::delete_dropped(admin)?;
     let Purged { report, mut delays } = admin.purge_expired(name.as_str())?;
     let mut copies = report.copies.unwrap_or_default();
     let mut notes = Vec::from_iter(
@@ -192,12 +209,12 @@ fn check_no_replaced_copy(admin: &Admin, name: &Name) -> anyhow::Result<()> {
 }
 
 /// The URL is the one that `follow` has, and may lead elsewhere from here.
-fn purge_follower(source: &Admin, url: &str, name: &Name) -> anyhow::Result<Outcome> {
+fn purge_follower(source: &Admin, url: &str, name: &Name, daily: bool) -> anyhow::Result<Outcome> {
     const STRANGER: &str = "from here that URL leads to another cluster";
     let follower = other_region("FOLLOWER", url, Duration::MAX)?;
     let created = |admin: &Admin| admin.info(name.as_str()).map(|it| it.listing.created);
     ensure!(may_be_follower(&follower, source) && created(&follower)? == created(source)?, STRANGER);
-    let outcome = purge_region(&follower, name)?;
+    let outcome = purge_with_keys(&follower, name, daily, Region::Follower)?;
     // Only a source names one, which even a tenant's token sees.
     ensure!(outcome.follower.is_none(), STRANGER);
     Ok(outcome)

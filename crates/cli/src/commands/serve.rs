@@ -230,7 +230,7 @@ impl Args {
     fn presents(&self, disk: Option<&Arc<DiskCache>>) -> Option<Arc<Presents>> {
         match (disk.filter(|_| self.wants_disk_cache()), self.disk_cache) {
             (Some(disk), _) => Some(Presents::within(disk.clone())),
-            (None, None) => Some(Presents::unnamed(self.data.clone())),
+            (None, None) => Some(Presents::beside(self.data.clone())),
             (None, Some(_)) => None,
         }
     }

@@ -38,9 +38,9 @@ pub fn clear(name: &Name) -> Result<Option<Timestamp>> {
 }
 
 /// The dividers of one version that [`clear`] would take out.
-pub fn in_version(name: &Name, at: At) -> Result<BTreeSet<(PageNo, i64)>> {
+pub fn in_version(client: &Client, name: &Name, at: At) -> Result<BTreeSet<(PageNo, i64)>> {
     let target = Target { name: name.to_string(), at, create: false, read_only: true };
-    Ok(find(&mut Connection::open(Client::from_env()?, target)?)?.into_iter().collect())
+    Ok(find(&mut Connection::open(client.clone(), target)?)?.into_iter().collect())
 }
 
 /// Each divider that is no row's, with its table's root.

@@ -126,9 +126,8 @@ impl DiskCache {
             readers: Semaphore::new(MOST_THREADS).into(),
             writers: Semaphore::new(MOST_THREADS).into(),
         };
-        if cache.size == Some(0) {
-            _ = fs::remove_dir_all(Presents::folder_in(&cache.folder));
-        }
+        // A purge tries again, and fails for it.
+        _ = Presents::delete_leftovers(&cache.folder);
         cache.make_room(0);
         Ok(Arc::new(cache))
     }

@@ -1,6 +1,7 @@
 //! Deleting the copies of packs that have been deleted by somebody else, such as a database's next owner.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
 use pagefold_format::DatabaseId;
@@ -15,7 +16,7 @@ const COMPARE_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 impl Archive {
     /// The folder of the disk cache, if there is one.
-    pub fn cache_folder(&self) -> Option<&std::path::Path> {
+    pub fn cache_folder(&self) -> Option<&Path> {
         self.options.disk.as_ref().map(|disk| disk.folder())
     }
 
@@ -27,11 +28,15 @@ impl Archive {
     /// Deletes what the disk has of packs that no longer exist: those that `homes` wrote, or else all. The files of current pages
     /// that were built from them go too.
     pub async fn forget_deleted_packs(&self, homes: Option<&[DatabaseId]>) -> Result<(), Error> {
-        if let Some(presents) = self.options.presents.clone() {
-            let homes = homes.map(<[_]>::to_vec);
-            let purged = offload(move || presents.purge(homes.as_deref())).await?;
-            purged.map_err(|error| Error::Unavailable(format!("the disk cache failed: {error}")))?;
-        }
+        let (presents, folder) = (self.options.presents.clone(), self.cache_folder().map(Path::to_owned));
+        let own = homes.map(<[_]>::to_vec);
+        let purge = move || {
+            presents.map_or(Ok(()), |presents| presents.purge(own.as_deref()))?;
+            folder.map_or(Ok(()), |folder| Presents::delete_leftovers(&folder))
+        };
+        offload(purge)
+            .await?
+            .map_err(|error| Error::Unavailable(format!("the disk cache failed: {error}")))?;
         self.forget_copies(homes).await
     }
 
@@ -78,9 +83,6 @@ impl Archive {
             }
             sleep(GIVE_WAY_EVERY).await;
             _ = disk.shrink().await;
-            if let Some(presents) = self.options.presents.clone() {
-                _ = offload(move || presents.tidy()).await;
-            }
         }
     }
 }

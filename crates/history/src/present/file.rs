@@ -14,7 +14,7 @@ use pagefold_store::files;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use tokio::time::timeout;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::shelf::Readers;
 use crate::cache::CacheGeneration;
@@ -32,7 +32,6 @@ const MOST_ARRIVING_BYTES: usize = 16 << 20;
 /// An entry has the weight of its page's deltas in these low bits, and the version above them.
 const CHAIN_BITS: u32 = 16;
 const CHAIN_UNIT: usize = 8;
-const MAGIC: &[u8; 8] = b"present1";
 
 pub(super) struct PresentFile {
     file: File,
@@ -92,10 +91,6 @@ fn hash(page: PageNo, bytes: &[u8]) -> u64 {
 }
 
 impl Table {
-    pub fn empty(through: Commit) -> Self {
-        Self { through, generation: None, entries: Vec::new(), count: 0 }
-    }
-
     pub fn get(&self, page: PageNo) -> Option<Entry> {
         self.entries.get((page.0 as usize).wrapping_sub(1)).copied().filter(|it| *it != Entry::default())
     }
@@ -112,30 +107,12 @@ impl Table {
                 self.count + usize::from(new != Entry::default()) - usize::from(old != Entry::default());
         }
     }
-
-    fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(&(MAGIC, self.through)).expect("our own types can be encoded");
-        bytes.reserve(size_of_val(&self.entries[..]) + 8);
-        self.entries.iter().for_each(|entry| bytes.extend(entry.0.map(u64::to_le_bytes).as_flattened()));
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        bytes
-    }
-
-    /// `None` if it is torn, damaged or of another release.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (body, _) =
-            bytes.split_last_chunk().filter(|(body, hash)| xxh3_64(body).to_le_bytes() == **hash)?;
-        let ((magic, through), rest): (([u8; 8], _), _) = postcard::take_from_bytes(body).ok()?;
-        let pairs = rest.as_chunks().0.as_chunks().0.iter();
-        let entries = Vec::from_iter(pairs.map(|pair| Entry(pair.map(u64::from_le_bytes))));
-        let count = entries.iter().filter(|it| **it != Entry::default()).count();
-        (magic == *MAGIC).then_some(Self { through, generation: None, entries, count })
-    }
 }
 
 impl PresentFile {
-    pub fn new(file: File, table: Table, readers: Arc<Readers>) -> Self {
-        let (page_size, table) = (table.through.shape.page_size.bytes(), table.into());
+    pub fn new(file: File, through: Commit, readers: Arc<Readers>) -> Self {
+        let page_size = through.shape.page_size.bytes();
+        let table = Table { through, generation: None, entries: Vec::new(), count: 0 }.into();
         let (arrivals, is_used, is_void) = Default::default();
         Self { file, page_size, table, arrivals, is_used, is_void, readers }
     }
@@ -266,12 +243,6 @@ impl PresentFile {
         table.entries.resize(limit as usize, Entry::default());
         drop(table);
         if limit == old { Ok(()) } else { self.unless_void(|| self.file.set_len(self.offset(limit + 1))) }
-    }
-
-    /// Has its table stored, which must not be in the middle of a move.
-    pub fn save(&self, store: impl FnOnce(&[u8]) -> io::Result<()>) -> io::Result<()> {
-        let bytes = self.table.read().encode();
-        self.unless_void(|| store(&bytes))
     }
 
     /// Empties it for good.

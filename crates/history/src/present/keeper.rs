@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, PageNo, PageSet};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 
 use super::file::PresentFile;
@@ -19,8 +20,6 @@ use crate::{Commit, Error, Versions, in_spare_time};
 
 /// A page that changes more often than this is still written only once.
 const MOVE_EVERY: Duration = Duration::from_millis(250);
-/// After a crash, the pages that have changed since the table was saved are missing.
-const SAVE_EVERY: Duration = Duration::from_secs(60);
 /// A file that is not read for this long gives its room to others.
 const LONGEST_IDLE: Duration = Duration::from_secs(3600);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
@@ -31,16 +30,10 @@ const URGENCY: f64 = 0.75;
 
 pub(super) struct Keeper {
     presents: Arc<Presents>,
-    id: DatabaseId,
     file: Arc<PresentFile>,
-    /// Whether the file is worth keeping, if the task ends now.
-    is_good: bool,
-    /// Whether its table is between two moves, and has changed since it was saved.
-    may_save: bool,
-    saved: Instant,
     used: Instant,
-    /// The next page to fill in, while that is under way.
-    filling: Option<u32>,
+    /// The next page to fill in and the leave to do so, while that is under way.
+    filling: Option<(u32, OwnedSemaphorePermit)>,
 }
 
 impl Keeper {
@@ -64,11 +57,8 @@ impl Keeper {
         let (homes, shelf) = (manifest.lenders.iter().copied().chain([id]).collect(), presents.clone());
         drop(manifest);
         let Some(file) = on_disk(move || shelf.open(id, homes, head)).await? else { return Ok(()) };
-        let (saved, used) = (Instant::now(), Instant::now());
-        let mut keeper =
-            Self { presents, id, file, is_good: true, may_save: false, saved, used, filling: None };
+        let mut keeper = Self { presents, file, used: Instant::now(), filling: None };
         let outcome = keeper.step_while_open(home).await;
-        keeper.is_good = outcome.is_ok();
         offload(move || drop(keeper)).await?;
         outcome
     }
@@ -99,6 +89,7 @@ impl Keeper {
             }
             // The pack store may be down, and the file is then worth the most.
             Err(Error::Unavailable(_)) if !self.file.is_void() => {
+                self.filling = None;
                 sleep(PAUSE_AFTER_FAILURE).await;
                 return Ok(());
             }
@@ -107,13 +98,7 @@ impl Keeper {
         if versions.present.file.load().is_none() {
             versions.present.file.store(Some(self.file.clone()));
         }
-        in_spare_time(Arc::new(|| URGENCY), self.fill(versions)).await?;
-        if self.saved.elapsed() > SAVE_EVERY && std::mem::take(&mut self.may_save) {
-            let (presents, id, file) = (self.presents.clone(), self.id, self.file.clone());
-            on_disk(move || presents.save(id, &file)).await?;
-            self.saved = Instant::now();
-        }
-        Ok(())
+        in_spare_time(Arc::new(|| URGENCY), self.fill(versions)).await
     }
 
     /// Makes the table good through the head. False if the versions do not go on from where it is.
@@ -140,7 +125,6 @@ impl Keeper {
             (self.presents.clone(), self.file.clone(), versions.archive.options.cache_bytes);
         on_disk(move || presents.fit(&file, &head, memory)).await?;
 
-        let has_news = std::mem::take(&mut self.may_save) || !arrivals.is_empty() || head != through;
         arrivals.retain(|it| {
             it.generation == generation && it.as_of >= through.version && !changed.contains(it.page.0)
         });
@@ -152,7 +136,7 @@ impl Keeper {
             self.renew(versions, batch, &head, generation).await?;
         }
         let mut table = self.file.table.write();
-        (table.through, table.generation, self.may_save) = (head, Some(generation), has_news);
+        (table.through, table.generation) = (head, Some(generation));
         Ok(true)
     }
 
@@ -197,25 +181,24 @@ impl Keeper {
         if self.filling.is_none()
             && versions.present.misses.load(Relaxed) * PAGES_FOR_A_MISS >= limit.max(1).into()
         {
-            self.filling = Some(1);
+            self.filling = self.presents.filling.clone().try_acquire_owned().ok().map(|leave| (1, leave));
         }
         let (began, size) = (Instant::now(), BATCH_BYTES / through.shape.page_size.bytes());
-        while let Some(first) = self.filling.filter(|_| began.elapsed() < MOVE_EVERY) {
+        while let Some((first, leave)) = self.filling.take_if(|_| began.elapsed() < MOVE_EVERY) {
             let last = limit.min(first.saturating_add(size as u32 - 1));
             let generation = self.file.table.read().generation;
             let missing =
                 (first..=last).map(PageNo).filter(|page| self.file.table.read().get(*page).is_none());
             let missing = Vec::from_iter(missing);
             let built = versions.build(&versions.archive.packs, &missing, through.version).await;
-            self.filling =
-                Some(last + 1).filter(|next| *next <= limit && !matches!(built, Err(Error::Unavailable(_))));
+            self.filling = Some((last + 1, leave))
+                .filter(|_| last < limit && !matches!(built, Err(Error::Unavailable(_))));
             if self.filling.is_none() {
                 versions.present.misses.store(0, Relaxed);
             }
             if let Ok(built) = built
                 && generation == Some(versions.published.load().cache_generation)
             {
-                self.may_save |= !built.is_empty();
                 self.write(built).await?;
             }
             tokio::task::consume_budget().await;
@@ -231,14 +214,9 @@ impl Keeper {
     }
 }
 
-/// Also as the server stops, which is when the table is most worth saving.
 impl Drop for Keeper {
     fn drop(&mut self) {
-        let (presents, id, file) = (self.presents.clone(), self.id, self.file.clone());
-        if self.is_good && self.may_save {
-            _ = presents.save(id, &file);
-        }
-        presents.close(id, &file, self.is_good);
+        self.presents.close(&self.file);
     }
 }
 

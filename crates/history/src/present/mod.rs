@@ -5,7 +5,7 @@
 //! The file is only a cache. Its *table* has each page's hash and the version that wrote it, and is *good through* one commit: each
 //! page that it lists is as it was then. A reader lays the memtable's later revisions over that, so a commit never waits for the
 //! file, and an owner and a follower use it alike. A `keeper` moves the table forward a few times a second. A page that fails its
-//! hash is a miss, so nothing needs an fsync, and a saved table is believed only by a history that has the very same commit.
+//! hash is a miss. The file has no name, and ends with its keeper.
 //!
 //! journal/present.md has the figures, beside those of writing more images.
 
@@ -76,8 +76,7 @@ impl Present {
         }
         let (size, memory) = (versions.head().shape.file_size(), archive.options.cache_bytes);
         let lacks_memory = size >= memory / SMALL_SHARE && (size > memory || archive.pages.is_full());
-        let is_due =
-            lacks_memory && (this.misses.fetch_add(1, Relaxed) >= FEWEST_MISSES || presents.has_saved(*id));
+        let is_due = lacks_memory && this.misses.fetch_add(1, Relaxed) >= FEWEST_MISSES;
         if is_due && !this.has_keeper.swap(true, Relaxed) {
             tokio::spawn(Keeper::run(presents.clone(), *id, home.clone()));
         }

@@ -1,13 +1,13 @@
 //! All of one server's files of the present: where they are, how much room each gets, and when they go.
+//!
+//! A file has no name, so it goes with its process however that ends, and no purge has to find it afterwards.
 
 use std::collections::HashMap;
-use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_store::{files, space};
@@ -15,16 +15,16 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 use tokio::sync::Semaphore;
 
-use super::file::{PresentFile, Table};
+use super::file::PresentFile;
 use crate::{Commit, DiskCache};
 
-/// Within a disk cache's folder.
-const FOLDER: &str = "present";
+/// Where release 0.2.0 kept files with names, within a disk cache's folder.
+const OLD_FOLDER: &str = "present";
 const MOST_FILES: usize = 128;
 /// A disk that hangs keeps each thread that touches it.
 const MOST_THREADS: usize = 64;
-/// A file that no database has open is kept this long, which outlasts a restart.
-const KEPT_CLOSED: Duration = Duration::from_secs(300);
+/// After a restart every file is empty, and all at once would take the pack store from the requests.
+const MOST_FILLING: usize = 2;
 /// They take up to this share of a disk cache that has been given a size, and else half of what they have and what is free.
 const SHARE_OF_CACHE: f64 = 0.75;
 /// They give way so that a tenth of the disk, or this much, stays free.
@@ -32,15 +32,18 @@ const MOST_LEFT_FREE: u64 = 4 << 30;
 /// A table takes 16 bytes of memory for each page, so this keeps all of them to a quarter of the memory for pages of 4 KiB.
 const PAGES_FOR_MEMORY: u64 = 64;
 
-/// A folder in which busy databases that do not fit in memory keep their current pages.
+/// The files in which busy databases that do not fit in memory keep their current pages.
 pub struct Presents {
+    /// They are on this folder's disk.
     folder: PathBuf,
-    /// The one whose room they share. Without one, a file has no name, and goes with its process.
+    /// The one whose room they share.
     cache: Option<Arc<DiskCache>>,
     files: Mutex<HashMap<DatabaseId, Shelved>>,
     /// Held to make or delete a file.
     changing: Mutex<()>,
     readers: Arc<Readers>,
+    /// A keeper has one while it fills its file from the packs.
+    pub(super) filling: Arc<Semaphore>,
 }
 
 /// What the reads of all files share.
@@ -49,40 +52,29 @@ pub(super) struct Readers {
     pub count: AtomicU64,
 }
 
-enum Shelved {
-    /// With the databases of which a purge reaches it.
-    Open(Arc<PresentFile>, Vec<DatabaseId>),
-    Closed {
-        since: Instant,
-        bytes: u64,
-    },
+#[derive(Clone)]
+struct Shelved {
+    file: Arc<PresentFile>,
+    /// The databases of which a purge reaches it.
+    homes: Vec<DatabaseId>,
 }
 
 impl Presents {
-    /// Files that share a disk cache's folder and room, and outlast a restart.
+    /// Files that share a disk cache's disk and room.
     pub fn within(cache: Arc<DiskCache>) -> Arc<Self> {
-        let this = Self::new(Self::folder_in(cache.folder()), Some(cache));
-        for entry in fs::read_dir(&this.folder).into_iter().flatten().flatten() {
-            let id = entry.path().file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-            let bytes = id.and_then(|id| fs::metadata(this.path(id, "pages")).ok()).map_or(0, |it| it.len());
-            this.files.lock().extend(id.map(|id| (id, Shelved::Closed { since: Instant::now(), bytes })));
-        }
-        this.lend();
-        this
+        Self::new(cache.folder().into(), Some(cache))
     }
 
-    /// Files without names, on the disk of a folder. No purge need reach them once the process has ended.
-    pub fn unnamed(folder: PathBuf) -> Arc<Self> {
+    /// Files on the disk of a folder.
+    pub fn beside(folder: PathBuf) -> Arc<Self> {
         Self::new(folder, None)
     }
 
     fn new(folder: PathBuf, cache: Option<Arc<DiskCache>>) -> Arc<Self> {
         let readers = Readers { threads: Semaphore::new(MOST_THREADS).into(), count: 0.into() }.into();
-        Arc::new(Self { folder, cache, files: Mutex::default(), changing: Mutex::default(), readers })
-    }
-
-    pub(crate) fn folder_in(cache: &Path) -> PathBuf {
-        cache.join(FOLDER)
+        let filling = Semaphore::new(MOST_FILLING).into();
+        let (files, changing) = Default::default();
+        Arc::new(Self { folder, cache, files, changing, readers, filling })
     }
 
     /// How many pages have been read from them.
@@ -90,41 +82,32 @@ impl Presents {
         self.readers.count.load(Relaxed)
     }
 
-    /// The bytes of the pages in those that are open.
+    /// The bytes of their pages.
     pub fn bytes(&self) -> u64 {
-        self.open_files().iter().map(|file| file.bytes()[0]).sum()
-    }
-
-    pub(super) fn has_saved(&self, id: DatabaseId) -> bool {
-        matches!(self.files.lock().get(&id), Some(Shelved::Closed { .. }))
-    }
-
-    fn open_files(&self) -> Vec<Arc<PresentFile>> {
-        let open = |it: &Shelved| if let Shelved::Open(file, _) = it { Some(file.clone()) } else { None };
-        self.files.lock().values().filter_map(open).collect()
+        self.taken()[0]
     }
 
     /// The bytes that all of them have, and those for which they have been given room.
     fn taken(&self) -> [u64; 2] {
-        let bytes = |it: &Shelved| match it {
-            Shelved::Open(file, _) => file.bytes(),
-            Shelved::Closed { bytes, .. } => [*bytes; 2],
-        };
-        self.files.lock().values().map(bytes).fold([0; 2], |a, b| [a[0] + b[0], a[1] + b[1]])
+        self.files.lock().values().map(|it| it.file.bytes()).fold([0; 2], |a, b| [a[0] + b[0], a[1] + b[1]])
     }
 
     fn lend(&self) {
         self.cache.iter().for_each(|cache| cache.lend(self.taken()[1]));
     }
-
-    fn path(&self, id: DatabaseId, kind: &str) -> PathBuf {
-        self.folder.join(format!("{id}.{kind}"))
-    }
 }
 
 /// These block.
 impl Presents {
-    /// A database's file, with the table that was saved or else an empty one at `head`. `None` if it can't have one now.
+    /// Deletes the files with names that an earlier release has left in a disk cache's folder.
+    pub(crate) fn delete_leftovers(cache: &Path) -> io::Result<()> {
+        match fs::remove_dir_all(cache.join(OLD_FOLDER)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
+    /// An empty file for a database that is at `head`. `None` if it can't have one now.
     pub(super) fn open(
         &self,
         id: DatabaseId,
@@ -132,24 +115,14 @@ impl Presents {
         head: Commit,
     ) -> io::Result<Option<Arc<PresentFile>>> {
         let _changing = self.changing.lock();
-        if matches!(self.files.lock().get(&id), Some(Shelved::Open(..)))
-            || self.open_files().len() >= MOST_FILES
-        {
+        if self.files.lock().contains_key(&id) || self.files.lock().len() >= MOST_FILES {
             return Ok(None);
         }
         files::create_folder(&self.folder)?;
-        let saved =
-            self.has_saved(id).then(|| Table::decode(&fs::read(self.path(id, "table")).ok()?)).flatten();
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).truncate(saved.is_none()).mode(0o600);
-        let file = options.open(self.path(id, "pages"))?;
-        if self.cache.is_none() {
-            fs::remove_file(self.path(id, "pages"))?;
-        }
+        let file = tempfile::tempfile_in(&self.folder)?;
         fadvise(&file, 0, None, Advice::Random)?;
-        let file =
-            Arc::new(PresentFile::new(file, saved.unwrap_or(Table::empty(head)), self.readers.clone()));
-        self.files.lock().insert(id, Shelved::Open(file.clone(), homes));
+        let file = Arc::new(PresentFile::new(file, head, self.readers.clone()));
+        self.files.lock().insert(id, Shelved { file: file.clone(), homes });
         Ok(Some(file))
     }
 
@@ -169,71 +142,30 @@ impl Presents {
         Ok(())
     }
 
-    /// Stores a file's table, if it has a name. One that is torn fails its hash.
-    pub(super) fn save(&self, id: DatabaseId, file: &PresentFile) -> io::Result<()> {
-        if self.cache.is_none() {
-            return Ok(());
-        }
-        file.save(|bytes| {
-            files::create_file(&self.path(id, "new"))?.write_all(bytes)?;
-            fs::rename(self.path(id, "new"), self.path(id, "table"))
-        })
-    }
-
-    /// Leaves a file for whoever opens its database next, if it `is_good`.
-    pub(super) fn close(&self, id: DatabaseId, file: &Arc<PresentFile>, is_good: bool) {
-        let _changing = self.changing.lock();
-        if !matches!(self.files.lock().get(&id), Some(Shelved::Open(own, _)) if Arc::ptr_eq(own, file)) {
-            return;
-        }
-        self.files.lock().insert(id, Shelved::Closed { since: Instant::now(), bytes: file.bytes()[1] });
-        if !is_good || self.cache.is_none() {
-            _ = file.make_void();
-            _ = self.delete(id);
-        }
+    /// Deletes a file whose keeper has ended. If that fails, it stays for the next purge.
+    pub(super) fn close(&self, file: &Arc<PresentFile>) {
+        _ = self.delete_if(|_, it| Arc::ptr_eq(&it.file, file));
     }
 
     /// Deletes the files that may have pages which these databases wrote, or else all.
     pub(crate) fn purge(&self, homes: Option<&[DatabaseId]>) -> io::Result<()> {
-        self.delete_if(|shelved| match (shelved, homes) {
-            (Shelved::Open(_, own), Some(homes)) => own.iter().any(|home| homes.contains(home)),
-            _ => true,
-        })
+        self.delete_if(|_, it| homes.is_none_or(|homes| it.homes.iter().any(|home| homes.contains(home))))
     }
 
     /// Deletes one database's.
     pub(crate) fn forget(&self, id: DatabaseId) -> io::Result<()> {
+        self.delete_if(|own, _| own == id)
+    }
+
+    /// Each stays on the shelf until it is empty, so that the next purge tries again.
+    fn delete_if(&self, is_due: impl Fn(DatabaseId, &Shelved) -> bool) -> io::Result<()> {
         let _changing = self.changing.lock();
-        self.delete(id)
-    }
-
-    /// Deletes those that nobody has come back for.
-    pub(crate) fn tidy(&self) -> io::Result<()> {
-        self.delete_if(|it| matches!(it, Shelved::Closed { since, .. } if since.elapsed() > KEPT_CLOSED))
-    }
-
-    fn delete_if(&self, is_due: impl Fn(&Shelved) -> bool) -> io::Result<()> {
-        let _changing = self.changing.lock();
-        let due = Vec::from_iter(self.files.lock().iter().filter(|(_, it)| is_due(it)).map(|(id, _)| *id));
-        due.into_iter().try_for_each(|id| self.delete(id))
-    }
-
-    /// It stays on the shelf until it is gone, so that the next purge tries again.
-    fn delete(&self, id: DatabaseId) -> io::Result<()> {
-        let open = if let Some(Shelved::Open(file, _)) = self.files.lock().get(&id) {
-            Some(file.clone())
-        } else {
-            None
-        };
-        open.map_or(Ok(()), |file| file.make_void())?;
-        for kind in ["table", "new", "pages"] {
-            match fs::remove_file(self.path(id, kind)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => {}
-            }
+        let all = self.files.lock().clone();
+        for (id, shelved) in all.into_iter().filter(|(id, it)| is_due(*id, it)) {
+            shelved.file.make_void()?;
+            self.files.lock().remove(&id);
+            self.lend();
         }
-        self.files.lock().remove(&id);
-        self.lend();
         Ok(())
     }
 }

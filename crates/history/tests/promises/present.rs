@@ -26,8 +26,13 @@ fn server(world: &mut World, folder: &Path) -> Arc<Archive> {
     server
 }
 
+/// The files without names that this process has open on a folder's disk, and that are not empty.
 fn files(folder: &Path) -> Vec<PathBuf> {
-    fs::read_dir(folder.join("present")).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+    let is_in_folder = |link: &PathBuf| {
+        fs::read_link(link).is_ok_and(|it| it.parent() == Some(folder) && !it.exists())
+            && fs::metadata(link).is_ok_and(|it| it.len() > 0)
+    };
+    fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path()).filter(is_in_folder).collect()
 }
 
 /// Reads and checks each page of the head by itself, and returns how many requests that has made to the pack store.
@@ -85,21 +90,24 @@ async fn an_owner_and_a_follower_read_the_present_without_the_packs_as_it_change
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_a_restart_only_the_pages_that_changed_meanwhile_or_are_damaged_come_from_the_packs() {
+async fn only_the_pages_that_are_damaged_come_from_the_packs() {
     let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
-    let (mut db, _) = aged(&mut world, folder.path()).await;
-    stop_owner(&world, &mut db).await;
-    db.edit([10, 200]).await;
-    db.history.fold().await.unwrap();
-    let pages = files(folder.path()).into_iter().find(|it| it.extension().unwrap() == "pages").unwrap();
-    fs::File::options().write(true).open(pages).unwrap().write_all_at(b"damage", 300 * 512).unwrap();
+    let (db, server) = aged(&mut world, folder.path()).await;
+    let file = fs::File::options().write(true).open(&files(folder.path())[0]).unwrap();
+    file.write_all_at(b"damage", 300 * 512).unwrap();
 
-    let server = server(&mut world, folder.path());
-    db.move_to(server.clone()).await;
-    db.history.versions().read(PageNo(1), db.head().version).await.unwrap();
-    sleep(Duration::from_millis(1)).await;
     assert!((1..20).contains(&read_each(&world, &db, db.history.versions()).await));
     assert!(server.presents().unwrap().reads() > u64::from(PAGES) - 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_file_has_a_name_and_those_of_an_earlier_release_are_deleted() {
+    let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
+    fs::create_dir(folder.path().join("present")).unwrap();
+    fs::write(folder.path().join("present/0000000000000001.pages"), "an erased row").unwrap();
+    let _running = aged(&mut world, folder.path()).await;
+    assert_eq!(files(folder.path()).len(), 1);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,7 +115,7 @@ async fn a_file_is_not_believed_by_another_history_with_the_same_numbers() {
     let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
     let (mut first, _) = aged(&mut world, folder.path()).await;
     stop_owner(&world, &mut first).await;
-    assert_eq!(files(folder.path()).len(), 2);
+    assert!(files(folder.path()).is_empty());
 
     let mut world = World::new();
     let mut db = world.create(1).await;
@@ -132,7 +140,7 @@ async fn a_purge_leaves_no_file_whether_it_is_open_or_not() {
         if !is_open {
             stop_owner(&world, &mut db).await;
         }
-        assert!(!files(folder.path()).is_empty());
+        assert_eq!(files(folder.path()).len(), usize::from(is_open));
         server.forget_deleted_packs(Some(&[db.id])).await.unwrap();
         sleep(2 * 60 * A_WHILE).await;
         assert_eq!(files(folder.path()), [""; 0].map(PathBuf::from));

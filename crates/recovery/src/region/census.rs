@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pagefold_access::Scope;
 use pagefold_client::Name;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::Listing;
@@ -85,6 +86,8 @@ impl Pair {
                 _ => continue,
             };
         }
+        // Each ends with the command that made it, so a copy would only keep its rows from a purge.
+        subjects.retain(|(name, _), _| Scope::parent_of_working_copy(name.as_str()).is_none());
         Ok((subjects, overview))
     }
 

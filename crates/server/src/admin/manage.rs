@@ -26,9 +26,10 @@ use crate::admin::inquiry::{self, entry};
 use crate::commit_store::groups::Group;
 use crate::commit_store::keys::Key;
 use crate::naming::counts::Mandate;
+use crate::naming::working_copies::is_working_copy;
 use crate::node::Node;
 use crate::owner::{Owner, locate};
-use crate::ownership::{OwnershipState, label};
+use crate::ownership::label;
 use crate::provenance::newcomers::Newcomer;
 use crate::recovery::Recoveries;
 use crate::region::RegionRequests;
@@ -254,12 +255,7 @@ impl Node {
             .into(),
             Manage::Activity => admin::Answer::Activity(vec![owner.activity().await]).into(),
             Manage::Log { from, limit } => admin::Answer::Log(log(sight, from, limit).await?).into(),
-            Manage::Drop => {
-                Newcomer::new(&self.groups, &self.heartbeat.cache).allow_deletion(listing).await?;
-                self.give_up(owner, OwnershipState::Dropping).await?;
-                self.finish_drop(listing).await.map_err(|_| Refusal::Abandoned)?;
-                Answer::Done
-            }
+            Manage::Drop => self.delete(owner).await.map(|()| Answer::Done)?,
             Manage::Discard => {
                 self.discard(owner).await?;
                 // This frees the name, even if the command is ended before it settles the drop.
@@ -405,10 +401,13 @@ impl Node {
         };
         if registered != Ok(true) {
             self.finish_drop(&listing).await?;
-            registered?;
+            registered.clone()?;
         } else if let Err(error) = self.archive.store_checkpoint(child, label(&listing)).await {
             // Its first owner does it otherwise, which the orphan scan finds for it.
             tracing::warn!(%name, %error, "could not store a new fork's checkpoint");
+        }
+        if registered == Ok(true) && is_working_copy(&listing) {
+            self.watch_working_copy(child).await;
         }
         is_done().await?.then_some(()).ok_or(Refusal::Later("the name is being created and dropped".into()))
     }

@@ -43,10 +43,15 @@ impl Node {
             }
             Request::Purge(time) | Request::PurgeRelative(time) => {
                 history.times().vouch_for(time);
+                if let Request::Purge(_) = request {
+                    let relatives = self.relatives_of(owner).await?.into_keys().collect();
+                    if !Box::pin(self.outlast_working_copies(relatives)).await? {
+                        delays.push("a `fork` or a `migrate --dry-run` is working in a copy of it; purge again once that has ended".into());
+                    }
+                }
                 let_brief_pins_lapse(owner).await;
-                delays = Box::pin(purge_and_explain(history, || history.purger().purge()))
-                    .await
-                    .map_err(refusal::of)?;
+                let purge = purge_and_explain(history, || history.purger().purge());
+                delays.extend(Box::pin(purge).await.map_err(refusal::of)?);
             }
             // A tenant must not be able to put its data where it harms others.
             Request::MoveToCell(_) if !grant.databases.is_everything() => {

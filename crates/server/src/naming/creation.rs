@@ -3,6 +3,7 @@
 //! Each takes writes to the catalog and to the database's ownership record, which are in different groups. So whoever looks a
 //! name up also completes what was cut short between the two.
 
+use pagefold_access::Scope;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::{Name, Refusal};
@@ -77,6 +78,11 @@ impl Node {
         name: &Name,
         creator: &Requester,
     ) -> Result<DatabaseId, Refusal> {
+        if Scope::parent_of_working_copy(name.as_str()).is_some() {
+            return Err(Refusal::Invalid(format!(
+                "names like {name} are kept for Pagefold's working copies"
+            )));
+        }
         self.groups.refresh().await?;
         let mut group = first_with_room(self.archive.pack_store(), self.catalog.groups_for(name)).await;
         if group.check_number().await.is_err() {

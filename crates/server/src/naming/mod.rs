@@ -5,3 +5,4 @@ pub(crate) mod counts;
 pub(crate) mod creation;
 pub(crate) mod dropped;
 pub(crate) mod names;
+pub(crate) mod working_copies;

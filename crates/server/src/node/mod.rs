@@ -292,6 +292,7 @@ impl Node {
             ("planner", unhurried(self.planner.keep_planning(archive.pack_store())).boxed()),
             ("arrivals", keep_reading_arrivals(groups, owners).boxed()),
             ("orphans", self.keep_patrolling().boxed()),
+            ("working_copies", self.keep_ending_working_copies().boxed()),
             ("logs", self.keep_logs_moving().boxed()),
             ("witness", unhurried(self.seeder.keep_watching(self.members.home.number == 0)).boxed()),
             (

@@ -59,6 +59,11 @@ impl OwnerEntry {
         self.owner.lease().note_use();
     }
 
+    /// How many steps of transactions it has been asked for.
+    pub fn requests(&self) -> u64 {
+        self.requests.load(Relaxed)
+    }
+
     pub fn id(&self) -> DatabaseId {
         self.owner.ownership().listing.id
     }

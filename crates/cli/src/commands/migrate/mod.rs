@@ -9,7 +9,7 @@ mod undoing;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use pagefold_client::{Admin, At, Error, Name};
 use serde_json::json;
 
@@ -92,13 +92,11 @@ pub fn run(Args { pattern, dir, canary, dry_run, status, engine, each }: Args) -
 
 fn rehearse(admin: &Admin, name: &str, apply: impl Fn(&str) -> anyhow::Result<Done>) -> anyhow::Result<Done> {
     let fork = format!("{name}{REHEARSAL}");
-    admin
-        .fork_for_same_tenant(name, &fork, At::Latest)
-        .with_context(|| format!("cannot make the fork {fork}"))?;
-    let began = std::time::Instant::now();
-    let (outcome, took) = (apply(&fork), began.elapsed());
-    admin.drop(&fork).with_context(|| format!("cannot delete {fork}"))?;
-    outcome.map(|done| Done { words: format!("a fork {} in {took:.1?}", done.words), ..done })
+    crate::working_copy::with(admin, name, At::Latest, &fork, || {
+        let began = std::time::Instant::now();
+        let done = apply(&fork)?;
+        Ok(Done { words: format!("a fork {} in {:.1?}", done.words, began.elapsed()), ..done })
+    })
 }
 
 /// Deletes the forks that a rehearsal had when it was killed.
