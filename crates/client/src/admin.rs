@@ -1,6 +1,7 @@
 //! Managing databases and their history.
 
 mod locks;
+mod settings;
 
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -10,9 +11,9 @@ use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::placement::{RelayReport, ServerPlacement};
-use pagefold_protocol::{Answer, DatabaseSettings, Name, Request, Setting, feed};
+use pagefold_protocol::{Answer, Name, Request, feed};
 
-use crate::net::{Deadline, LONGEST_WORK, Network, Outcome, Remote};
+use crate::net::{Attempts, Deadline, LONGEST_WORK, Network, Outcome, Remote};
 use crate::{Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, LogPart, NodeStatus, Status};
 
 /// How many servers are asked at a time.
@@ -21,6 +22,8 @@ pub(crate) const PROBES_AT_ONCE: usize = 64;
 /// The operations behind the `pagefold` command.
 pub struct Admin {
     pub(crate) client: Client,
+    /// A name that must still stand for this database.
+    expected: Option<(Name, DatabaseId)>,
 }
 
 /// Each server's address, and what it has found or why it did not say.
@@ -41,7 +44,22 @@ pub struct Examination {
 impl Admin {
     /// Manages the cluster that `client` leads to.
     pub fn new(client: Client) -> Self {
-        Self { client }
+        Self { client, expected: None }
+    }
+
+    /// The same, for a command of several steps. What it asks of a database of this name is done to this one, or fails.
+    pub fn expecting(&self, name: &Name, database: DatabaseId) -> Self {
+        Self { client: self.client.clone(), expected: Some((name.clone(), database)) }
+    }
+
+    /// Makes an empty database, unless another has the name. Of several who try at once, one succeeds.
+    pub fn create(&self, name: &Name) -> Result<DatabaseId, Error> {
+        let process = self.client.process()?;
+        let request = Cluster::Create { name: name.clone(), nonce: process.commit_id().0 as u64 };
+        match process.network.ask_any(request)?.map_err(|refusal| Error::refused(refusal, name))? {
+            admin::Answer::Opened { database, .. } => Ok(database),
+            _ => Err(Error::unexpected_answer()),
+        }
     }
 
     /// The client that it asks through.
@@ -177,19 +195,6 @@ impl Admin {
             Answer::Admin(admin::Answer::Described(outcome)) => Ok(outcome),
             _ => Err(Error::unexpected_answer()),
         }
-    }
-
-    /// A database's settings.
-    pub fn settings(&self, name: &str) -> Result<DatabaseSettings, Error> {
-        match self.manage(name, Manage::Settings)? {
-            Answer::Admin(admin::Answer::Settings(settings)) => Ok(settings),
-            _ => Err(Error::unexpected_answer()),
-        }
-    }
-
-    /// Changes one of a database's settings. Its owner obeys the new value by the time this returns.
-    pub fn set(&self, name: &str, setting: Setting) -> Result<(), Error> {
-        self.manage(name, Manage::Set(setting)).map(drop)
     }
 
     /// Hands a database to the server with this address, and waits until that owns it.
@@ -343,29 +348,43 @@ impl Admin {
     ) -> Result<(DatabaseId, Answer), Error> {
         let network = &self.client.process()?.network;
         let ask = |mut remote: Remote| {
-            let (mut retries, mut count, mut lost) = (network.deadline(), None, false);
-            loop {
-                let outcome =
-                    remote.manage(request.clone(), &mut count, &mut retries, Deadline::after(LONGEST_WORK));
-                match (outcome, &request) {
+            if self
+                .expected
+                .as_ref()
+                .is_some_and(|(own, id)| own.as_str() == name && *id != remote.database())
+            {
+                return Err(Error::NotFound(format!("another database has got the name {name} meanwhile")));
+            }
+            let (mut retries, mut attempts, mut lost) = (network.deadline(), None, false);
+            let error = loop {
+                let outcome = remote.manage(
+                    request.clone(),
+                    &mut attempts,
+                    &mut retries,
+                    Deadline::after(LONGEST_WORK),
+                );
+                let waited = match (outcome, &request) {
                     (Outcome::Answered(answer), _) => return Ok((remote.database(), answer)),
                     (Outcome::Failed(Error::NotFound(_)), Manage::Drop | Manage::Discard) if lost => {
                         return Ok((remote.database(), Answer::Done));
                     }
-                    (Outcome::Failed(error), _) => return Err(error),
-
+                    (Outcome::Failed(error), _) => Err(error),
                     (Outcome::Lost(reason), _) => {
                         lost = true;
-                        retries.retry(&reason)?;
+                        retries.retry(&reason)
                     }
-                    (Outcome::Again(retry), _) => retry.wait(&mut retries)?,
+                    (Outcome::Again(retry), _) => retry.wait(&mut retries),
+                };
+                if let Err(error) = waited {
+                    break error;
                 }
-            }
+            };
+            Err(Attempts::give_up(attempts, error))
         };
-        match request {
-            // A remembered database may have been gone already, which would pass for the work of a lost request.
-            Manage::Drop | Manage::Discard => ask(Remote::open_afresh(network, &name.parse()?)?),
-            _ => Remote::open(network, &name.parse()?, false, |remote, _| ask(remote)),
+        match request.needs_count() {
+            // A change is for the database that has the name now, and never for one that gets it later.
+            true => ask(Remote::open_afresh(network, &name.parse()?)?),
+            false => Remote::open(network, &name.parse()?, false, |remote, _| ask(remote)),
         }
     }
 }

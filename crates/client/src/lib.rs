@@ -46,6 +46,7 @@ pub use connection::{Connection, Target};
 pub use files::{Asker, Existence, Files, Place, Resolved, note};
 pub use id_choice::IdChoice;
 pub use inspector::Inspector;
+pub use net::LONGEST_CHANGE;
 pub use net::{Touch, on_enough_stack, take_inherited_sockets, work_for};
 pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};
 pub use pagefold_protocol::audit::{Action, Attested, Gap, LogPart, Outcome, Trace};
@@ -56,7 +57,9 @@ pub use pagefold_protocol::protection::TreeSet;
 pub use pagefold_protocol::storage::{Report as StorageReport, Retirement};
 pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
-pub use pagefold_protocol::{At, DatabaseSettings, Handle, Ids, Name, ProtocolVersion, Setting, Validation};
+pub use pagefold_protocol::{
+    AllSettings, At, DatabaseSettings, Handle, Ids, Name, ProtocolVersion, Setting, Validation,
+};
 pub use pagefold_transaction::{
     Error, FallbackReason, IndexKey, IndexRecipe, StatementInfo, may_show_sequences,
 };

@@ -7,11 +7,11 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use pagefold_access::Access;
-use pagefold_client::{Error, Name};
+use pagefold_client::{Error, LONGEST_CHANGE, Name};
 use pagefold_web::Limiter;
 use serde::Deserialize;
 use tokio::process::Command;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::address::{Address, Past};
 use crate::callers::Caller;
@@ -73,7 +73,7 @@ impl Management {
 
     pub async fn run(&self, caller: &Caller, Job(words): Job) -> Result<(), Failure> {
         let crowded = |_| Kind::TooMany.because("too many databases are being created or dropped; try again");
-        let _turn = timeout(WAIT_FOR_TURN, self.0.acquire(Some(&caller.tenant))).await.map_err(crowded)?;
+        let turn = timeout(WAIT_FOR_TURN, self.0.acquire(Some(&caller.tenant))).await.map_err(crowded)?;
         // The file may have been replaced by an upgrade since this started.
         let mut command = Command::new("/proc/self/exe");
         command.args(["gateway", "--"]).args(words);
@@ -81,13 +81,19 @@ impl Management {
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).kill_on_drop(true);
         let child =
             command.spawn().map_err(|why| Kind::Unavailable.because(format!("cannot start that: {why}")))?;
-        let output = timeout(LONGEST_JOB, child.wait_with_output()).await;
-        let output = output.map_err(|_| Failure::unknown("it took too long"))?.map_err(Failure::unknown)?;
-        match serde_json::from_slice(&output.stdout) {
-            _ if output.status.success() => Ok(()),
-            Ok((kind, message)) => Err(Failure { kind, message }),
-            Err(_) => Err(Failure::unknown(output.status)),
-        }
+        let why = match timeout(LONGEST_JOB, child.wait_with_output()).await {
+            Ok(Ok(output)) if output.status.success() => return Ok(()),
+            Ok(Ok(output)) => match serde_json::from_slice(&output.stdout) {
+                Ok((kind, message)) => return Err(Failure { kind, message }),
+                Err(_) => output.status.to_string(),
+            },
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "it took too long".into(),
+        };
+        // The child has not waited for its last request to expire, and what the caller finds must be final.
+        drop(turn);
+        sleep(LONGEST_CHANGE).await;
+        Err(Failure::unknown(why))
     }
 }
 

@@ -104,6 +104,13 @@ pub enum Cluster {
     PackStores,
     /// Names the relays of those of this one server's databases that are in the token's scope, and whose names start with this.
     Relays(String),
+    /// Makes an empty database, and is refused if another has the name. Gives [`Answer::Opened`].
+    Create {
+        /// Its name.
+        name: Name,
+        /// A random number, by which a repeat knows its own work.
+        nonce: u64,
+    },
 }
 
 impl Cluster {
@@ -111,7 +118,7 @@ impl Cluster {
     pub fn needs_count(&self) -> bool {
         use recovery::Dropped::{Forget, Purge, Undo};
         matches!(self, Self::Open { create: true, .. } | Self::Dropped(Undo { .. } | Purge(_) | Forget(_)))
-            || matches!(self, Self::Retire(crate::storage::Retirement::Reopen(_)))
+            || matches!(self, Self::Create { .. } | Self::Retire(crate::storage::Retirement::Reopen(_)))
     }
 }
 
@@ -153,7 +160,7 @@ pub enum Manage {
     Collect(Timestamp),
     /// Reports on its writers.
     Activity,
-    /// Shows its settings.
+    /// Shows the settings that its writers are told of.
     Settings,
     /// Changes one of them.
     Set(Setting),
@@ -196,6 +203,8 @@ pub enum Manage {
     ExactTables,
     /// Shows or ends the holds on its lock.
     Locks(crate::locks::Request),
+    /// Shows all of its settings, with the exact tables named as they are in one version.
+    AllSettings(At),
 }
 
 impl Manage {
@@ -205,7 +214,7 @@ impl Manage {
         match self {
             Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) | TrustDates(..) => true,
             SetExactTables(_) => true,
-            ExactTables => false,
+            ExactTables | AllSettings(_) => false,
             Locks(request) => matches!(request, crate::locks::Request::SetIdleLimit(_)),
             // A follower has the source to go by, however late a step comes.
             Region(_) => false,
@@ -289,6 +298,8 @@ pub enum Answer {
     Relays(Vec<(Name, Vec<crate::placement::RelayReport>)>),
     /// For `Locks`.
     Locks(crate::locks::Locks),
+    /// For `AllSettings`.
+    AllSettings(crate::AllSettings),
 }
 
 /// The tables that keep exact ids, though a database's others have loose ones.

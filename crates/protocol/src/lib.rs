@@ -38,5 +38,5 @@ pub use handle::Handle;
 pub use message::{Answer, Change, Crowding, Refusal, Request, Response, Token};
 pub use name::{BadName, Name};
 pub use overload::{OVERLOAD_IS_REPEATED, OVERLOAD_IS_TOLD_AFTER};
-pub use settings::{BadSetting, DatabaseSettings, Ids, Setting, Validation};
+pub use settings::{AllSettings, BadSetting, DatabaseSettings, Ids, Setting, Validation};
 pub use version::ProtocolVersion;

@@ -63,22 +63,36 @@ pub enum Change {
     Manage(DatabaseId, admin::Manage),
     /// As [`Request::Cluster`].
     Cluster(admin::Cluster),
+    /// As `Manage`, unless the server's stopwatch has passed this. It then gets [`Refusal::Recount`].
+    ManageBy(DatabaseId, admin::Manage, Reading),
+    /// The same for `Cluster`.
+    ClusterBy(admin::Cluster, Reading),
 }
 
 impl Change {
+    /// The same change, which expires at `limit`.
+    pub fn expiring(self, limit: Reading) -> Self {
+        match self {
+            Self::Manage(id, request) | Self::ManageBy(id, request, _) => Self::ManageBy(id, request, limit),
+            Self::Cluster(request) | Self::ClusterBy(request, _) => Self::ClusterBy(request, limit),
+        }
+    }
+
     /// The request that carries it. It has no count if it can change nothing.
     pub fn request<T>(&self, count: Option<u64>) -> Request<T> {
         let needs_count = match self {
-            Self::Manage(_, request) => request.needs_count(),
-            Self::Cluster(request) => request.needs_count(),
+            Self::Manage(_, request) | Self::ManageBy(_, request, _) => request.needs_count(),
+            Self::Cluster(request) | Self::ClusterBy(request, _) => request.needs_count(),
         };
         if needs_count { Request::Counted(count, self.clone()) } else { self.uncounted() }
     }
 
     pub(crate) fn uncounted<T>(&self) -> Request<T> {
         match self.clone() {
-            Self::Manage(database, request) => Request::Manage(database, request),
-            Self::Cluster(request) => Request::Cluster(request),
+            Self::Manage(database, request) | Self::ManageBy(database, request, _) => {
+                Request::Manage(database, request)
+            }
+            Self::Cluster(request) | Self::ClusterBy(request, _) => Request::Cluster(request),
         }
     }
 }

@@ -1,10 +1,47 @@
 //! What `pagefold set` changes for one database, and the words for it.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// All of one database's settings.
+use crate::admin::ExactTables;
+
+/// All of one database's settings. Whatever copies or shows them names each field, and uses no `..`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AllSettings {
+    /// What two transactions must share to conflict.
+    pub validation: Validation,
+    /// What is promised of the ids that SQLite assigns.
+    pub ids: Ids,
+    /// The exceptions to loose ids.
+    pub exact_tables: ExactTables,
+    /// Whether the unused bytes of committed pages are cleared.
+    pub secure_delete: bool,
+    /// For how long the holder of the exclusive lock may do nothing.
+    pub idle_lock: Option<Duration>,
+    /// How long history is kept.
+    pub retention: Duration,
+    /// The names of those that it has besides, as from a later release.
+    pub unknown: Vec<String>,
+}
+
+impl AllSettings {
+    /// Fails if a copy would lack any.
+    pub fn check_known(&self) -> Result<(), String> {
+        let why =
+            || format!("this release does not know the setting {}; upgrade it", self.unknown.join(", "));
+        self.unknown.is_empty().then_some(()).ok_or_else(why)
+    }
+
+    /// Whether it has nothing that `pagefold set` has to give a new database.
+    pub fn are_plain(&self) -> bool {
+        let Self { validation, ids, exact_tables: _, secure_delete, idle_lock, retention: _, unknown } = self;
+        (*validation, *ids, *secure_delete, *idle_lock) == Default::default() && unknown.is_empty()
+    }
+}
+
+/// The two of [`AllSettings`] that a database's writers are told of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseSettings {
     /// What two transactions must share to conflict.
@@ -69,7 +106,7 @@ pub enum Setting {
     // Gains that no deleted byte lives on in later versions. Off because the owner then goes through each page that is
     // committed, which was not measured, and its writer fetches the page again if any byte was cleared. Turn it on where
     // people must be erased. See journal/layers-by-range.md.
-    /// Whether the unused bytes of committed pages are cleared. It is not among the [`DatabaseSettings`].
+    /// Whether the unused bytes of committed pages are cleared.
     SecureDelete(bool),
 }
 
@@ -77,22 +114,6 @@ pub enum Setting {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("`{0}` is not a setting; choose from {all}", all = Setting::ALL.map(|it| format!("`{it}`")).join(", "))]
 pub struct BadSetting(String);
-
-impl DatabaseSettings {
-    /// Each setting with its value.
-    pub fn each(self) -> [Setting; 2] {
-        [Setting::Validation(self.validation), Setting::Ids(self.ids)]
-    }
-
-    /// These settings, with one changed.
-    pub fn with(self, setting: Setting) -> Self {
-        match setting {
-            Setting::Validation(validation) => Self { validation, ..self },
-            Setting::Ids(ids) => Self { ids, ..self },
-            Setting::SecureDelete(_) => self,
-        }
-    }
-}
 
 impl Setting {
     const ALL: [Self; 9] = [

@@ -53,6 +53,9 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 | region::Request::EndTerm(_),
             )) => ProtocolVersion::V8,
             Self::Named(..) => ProtocolVersion::V8,
+            Self::Counted(_, crate::Change::ManageBy(..) | crate::Change::ClusterBy(..))
+            | Self::Cluster(admin::Cluster::Create { .. })
+            | Self::Manage(_, admin::Manage::AllSettings(_)) => ProtocolVersion::V8,
             Self::Counted(_, change) => change.uncounted::<T>().since(),
             _ => ProtocolVersion::OLDEST,
         }
@@ -82,6 +85,7 @@ impl Answer {
             Self::Admin(admin::Answer::Region(region::Answer::Issued(_) | region::Answer::TermStatus(_))) => {
                 ProtocolVersion::V8
             }
+            Self::Admin(admin::Answer::AllSettings(_)) => ProtocolVersion::V8,
             _ => ProtocolVersion::OLDEST,
         }
     }

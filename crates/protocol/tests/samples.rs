@@ -59,6 +59,7 @@ fn every_variant_that_version_7_lacks_has_a_sample() {
     let samples = ["request", "response"].map(|kind| pagefold_samples::text(8, kind)).concat();
     let new = [
         variants_after::<Request>("CompareVia"),
+        variants_after::<pagefold_protocol::Change>("Cluster"),
         variants_after::<Answer>("Relays"),
         variants_after::<Refusal>("Detached"),
         variants_after::<Crowding>("Log"),

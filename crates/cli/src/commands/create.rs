@@ -2,14 +2,16 @@ use std::fs::File;
 use std::io::Write;
 
 use anyhow::{Context, bail, ensure};
-use pagefold_client::{Admin, At, Client, Connection, Name, Target};
-use pagefold_format::{Label, Version};
+use pagefold_client::{Admin, AllSettings, At, Client, Connection, Name, Purpose, Target};
+use pagefold_format::{DatabaseId, Label, Version};
 
-use super::{export, import};
-use crate::options::{When, admin};
+use super::{export, import, migrate};
+use crate::options::{When, admin, busy_handler};
 use crate::output::{self, Format};
 use crate::scrub::scrub;
 use crate::source::{Scratch, Source};
+
+const LACKS_SETTINGS: &str = "it cannot be given the template's settings";
 
 /// Make a new database, empty or as a copy of a template
 ///
@@ -33,8 +35,9 @@ pub fn run(Args { name, from, when, format }: Args) -> anyhow::Result<()> {
     let admin = admin()?;
     let version = match &from {
         Some(template) => copy(&admin, &name, template, when.at()),
+        // A server of release 0.2.0 would open it.
         None if admin.exists(name.as_str())? => bail!("{name} exists already"),
-        None => create_empty(&name).map(|()| Version(0)),
+        None => admin.create(&name).map(|_| Version(0)).map_err(Into::into),
     };
     let version = version.with_context(|| format!("cannot create {name}"))?;
     match from {
@@ -44,16 +47,6 @@ pub fn run(Args { name, from, when, format }: Args) -> anyhow::Result<()> {
         Some(template) => output::print(format!("Created {name} from {template}.")),
         None => output::print(format!("Created {name}.")),
     }
-}
-
-/// One that is there and has never been written will do, since that is what an interrupted copy leaves.
-fn create_empty(name: &Name) -> anyhow::Result<()> {
-    let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
-    match Connection::open(Client::from_env()?, target) {
-        Err(pagefold_client::Error::NotFound(_)) => bail!("the token may not create databases"),
-        opened => ensure!(opened?.version() == Version(0), "it exists already"),
-    }
-    Ok(())
 }
 
 /// A local copy of one version.
@@ -71,19 +64,50 @@ fn copy(admin: &Admin, name: &Name, template: &Name, at: At) -> anyhow::Result<V
     let version = inspector.locate(at)?.version;
     ensure!(version > Version(0), "{template} is empty");
     let scratch = download(template, version)?;
+    // Afterwards, since this also finds out if the file is of another database that has got the name.
+    let settings = (admin.expecting(template, inspector.info().listing.id))
+        .all_settings(template.as_str(), At::Version(version))?;
+    settings.check_known().map_err(anyhow::Error::msg)?;
+    if !settings.are_plain() {
+        // Only an admin is shown these.
+        admin.locks_of(&[template.to_string()]).remove(0).context(LACKS_SETTINGS)?;
+    }
     scrub(&scratch.file())?;
     let source = Source::prepare(&scratch.file())?;
     drop(reading);
 
-    import::announce(admin, name)?;
-    create_empty(name)?;
-    let (new, retention) = (name.as_str(), inspector.info().retention);
-    let follow_template = || {
-        let settings = admin.settings(template.as_str())?.each().into_iter().zip(admin.settings(new)?.each());
-        settings.filter(|(wanted, own)| wanted != own).try_for_each(|(wanted, _)| admin.set(new, wanted))?;
-        if admin.info(new)?.retention == retention { Ok(()) } else { admin.set_retention(new, retention) }
-    };
-    follow_template().context("it cannot be given the template's settings")?;
+    let admin = admin.expecting(name, create_or_resume(admin, name)?);
+    let target = Target { name: name.to_string(), at: At::Latest, create: false, read_only: false };
+    let mut db = Connection::open(Client::from_env()?, target)?;
+    db.set_note(Some(Label::truncated("pagefold create")));
+    // Under the lock, so that the settings and the pages are of one template, however many commands try the name.
+    import::begin_if_empty(&mut db, name, Purpose::Exclusive { is_asked_for: true })?;
+    let give = |settings: &AllSettings| admin.copy_settings(name.as_str(), settings).context(LACKS_SETTINGS);
+    // That one would end this very transaction.
+    give(&AllSettings { idle_lock: None, ..settings.clone() })?;
     let progress = output::progress("copying", source.shape.file_size());
-    import::copy(&source, Client::from_env()?, name, Some(Label::truncated("pagefold create")), &progress)
+    import::write_pages(&source, &mut db, &admin, name, &progress)?;
+    if settings.idle_lock.is_some() {
+        give(&settings)?;
+    }
+    db.commit(&mut busy_handler())?;
+    if !settings.exact_tables.missing.is_empty() {
+        output::warn(&[format!(
+            "every table of {name} has exact ids, since it is not known which in that version is {}; run `pagefold set {name} ids loose --exact TABLE,TABLE`",
+            settings.exact_tables.missing.join(", ")
+        )]);
+    }
+    Ok(db.version())
+}
+
+/// A new database, or the empty one that an interrupted copy has left. Any other is somebody else's, even if it is empty.
+fn create_or_resume(admin: &Admin, name: &Name) -> anyhow::Result<DatabaseId> {
+    if !admin.exists(name.as_str())? {
+        admin.announce_copy(name)?;
+        return Ok(admin.create(name)?);
+    }
+    let id = admin.info(name.as_str())?.listing.id;
+    let unfinished = migrate::unfinished_among(&admin.expecting(name, id), std::slice::from_ref(name))?;
+    ensure!(!unfinished.is_empty(), "it exists already");
+    Ok(id)
 }

@@ -32,12 +32,15 @@ pub struct Args {
 }
 
 pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
-    let admin = admin()?;
+    let mut admin = admin()?;
     if !forever {
         admin.discard(name.as_str())?;
         return output::print(format!("Dropped {name}. `pagefold undrop {name}` brings it back."));
     }
     if !yes {
+        // The answer may take long, and is for the database that had the name when it was asked for.
+        let listed = admin.list_under(name.as_str())?.into_iter().find(|it| it.name == name);
+        admin = admin.expecting(&name, listed.map(|it| it.id).unwrap_or_default());
         confirm(&admin, &name)?;
     }
     let was_lost = match id {

@@ -62,7 +62,12 @@ fn fork_without_remains(admin: &Admin, name: &Name, new: &Name, at: At) -> anyho
         blake3::hash(new.as_str().as_bytes()).to_hex().as_str()
     );
     let between = format!("{prefix}{:08x}{CLEARING}", fastrand::u32(..));
-    let version = match options::admin()?.inspect(name.as_str())?.locate(at) {
+    let mut inspector = options::admin()?.inspect(name.as_str())?;
+    // The version's number and its clearing would mean something else to another database of that name.
+    let admin = &admin.expecting(name, inspector.info().listing.id);
+    let located = inspector.locate(at);
+    drop(inspector);
+    let version = match located {
         Ok(commit) => commit.version,
         Err(error) => {
             // The owner is asked all the same, so that the attempt is in the cluster's log.

@@ -28,10 +28,11 @@ pub struct Args {
 }
 
 pub fn run(Args { name, until, yes }: Args) -> anyhow::Result<()> {
-    let admin = admin()?;
+    let mut admin = admin()?;
     let now = until.as_ref().map(|_| admin.present()).transpose()?.map(|it| it.date).unwrap_or_default();
     let until = until.map(|text| parse_time_from(&text, now)).transpose()?;
     if let Some(until) = until.filter(|_| !yes && io::stdin().is_terminal()) {
+        admin = admin.expecting(&name, admin.info(name.as_str())?.listing.id);
         let years = (until.0.saturating_sub(now.0) / MICROSECONDS_IN_A_DAY) as f64 / DAYS_IN_A_YEAR;
         let warning = format!(
             "This keeps {name} and all of its history for {years:.1} years, until {}. Nobody can shorten that.",

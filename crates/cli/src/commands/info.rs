@@ -1,4 +1,4 @@
-use pagefold_client::{Info, Name};
+use pagefold_client::{AllSettings, At, Info, Name, Setting};
 use pagefold_protocol::placement::{PostState, RelayReport};
 use serde_json::json;
 
@@ -16,10 +16,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let admin = admin()?;
-    let Info { listing, owner, epoch, head, oldest, retention, stored_bytes, .. } =
-        admin.info(args.name.as_str())?;
-    let [validation, ids] = admin.settings(args.name.as_str())?.each().map(|setting| setting.words().1);
-    let exact = admin.ids(args.name.as_str())?.exact;
+    let Info { listing, owner, epoch, head, oldest, stored_bytes, .. } = admin.info(args.name.as_str())?;
+    let AllSettings { validation, ids, exact_tables: exact, secure_delete, idle_lock, retention, unknown } =
+        admin.all_settings(args.name.as_str(), At::Latest)?;
+    if !unknown.is_empty() {
+        output::warn(&[format!(
+            "it also has settings that this release does not know: {}",
+            unknown.join(", ")
+        )]);
+    }
     if !exact.missing.is_empty() {
         output::warn(&[format!(
             "every table has exact ids, since it is not known what has become of {}; run `pagefold set {} ids loose --exact TABLE,TABLE` again",
@@ -27,8 +32,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             args.name
         )]);
     }
-    // A server of the last release has no such setting.
-    let idle_lock = admin.outline_of_locks(args.name.as_str()).ok().and_then(|it| it.idle_limit);
     let hold = admin.hold(args.name.as_str(), None)?;
     let storage = admin.storage(args.name.as_str())?;
     let storage = storage.as_ref();
@@ -50,10 +53,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "oldest_bytes": storage.and_then(|it| it.oldest_bytes).map(output::time),
         "pinned_versions": storage.map(|it| it.pinned_versions),
         "retention": output::duration(retention),
-        "validation": validation,
-        "ids": ids,
+        "validation": Setting::Validation(validation).words().1,
+        "ids": Setting::Ids(ids).words().1,
         "exact_ids_in": (!exact.names.is_empty()).then(|| exact.names.join(",")),
-        "secure_delete": if storage.is_some_and(|it| it.zeroes) { "on" } else { "off" },
+        "secure_delete": Setting::SecureDelete(secure_delete).words().1,
         "idle_lock": idle_lock.map_or_else(|| "off".into(), output::duration),
         "held_until": hold.map(output::time),
         "stored": stored_bytes,

@@ -34,14 +34,15 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     let dropped = if id.is_some() { choose(&admin, found, &name, id)? } else { infer(&admin, found, &name)? };
     let mut replacements = if replace { REPLACEMENTS } else { 0 };
     while let Err(error) = admin.undrop(&dropped) {
-        let is_taken = admin.info(name.as_str()).is_ok_and(|info| info.listing.id != dropped.listing.id);
-        if !(matches!(error, Error::Invalid(_)) && is_taken && replacements > 0) {
+        let other =
+            admin.info(name.as_str()).ok().map(|it| it.listing.id).filter(|it| *it != dropped.listing.id);
+        let Some(other) = other.filter(|_| matches!(error, Error::Invalid(_)) && replacements > 0) else {
             let again = format!("to try again, pass --id {}", dropped.listing.id);
             ensure!(!replace || matches!(error, Error::Invalid(_) | Error::Denied(_)), "{error}; {again}");
             return Err(error.into());
-        }
+        };
         replacements -= 1;
-        let other = admin.discard(name.as_str())?;
+        admin.expecting(&name, other).discard(name.as_str())?;
         output::print(format!("Dropped the other {name}, whose id is {other}."))?;
     }
     output::print(format!("Brought back {name}."))

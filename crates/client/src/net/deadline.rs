@@ -45,6 +45,11 @@ impl Deadline {
         self.spent
     }
 
+    /// How much of its time is left, as of the last check.
+    pub fn left(&self) -> Duration {
+        self.left
+    }
+
     /// Why the last try failed.
     pub fn cause(&self) -> Option<&str> {
         self.cause.as_deref()

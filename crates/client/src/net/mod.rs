@@ -10,6 +10,7 @@
 
 mod acquaintance;
 mod attempt;
+mod attempts;
 mod background;
 mod baton;
 mod call;
@@ -53,6 +54,7 @@ mod wire;
 
 use std::time::Duration;
 
+pub use attempts::{Attempts, LONGEST_CHANGE};
 pub use call::Call;
 pub use credentials::Credentials;
 pub use crowd::Permit;

@@ -25,7 +25,7 @@ use super::pins::OpenSnapshots;
 use super::pool::{self, Pool};
 use super::question::Question;
 use super::servers::Servers;
-use super::{Credentials, Deadline, LONGEST_WORK, Lineage};
+use super::{Attempts, Credentials, Deadline, LONGEST_WORK, Lineage};
 use crate::{Error, lock};
 
 /// A cluster that has never been reached is more likely misnamed than restarting.
@@ -99,25 +99,40 @@ impl Network {
 
     /// Asks whichever server will answer.
     pub fn ask_any(&self, request: Cluster) -> Result<Result<admin::Answer, Refusal>, Error> {
-        self.ask_first(None, request, &mut self.deadline(), &mut |_| Ok(()))
+        let mut attempts = None;
+        let answer = self.attempt(None, request, &mut attempts, &mut self.deadline(), &mut |_| Ok(()));
+        answer.map_err(|error| Attempts::give_up(attempts, error))
     }
 
-    /// The same, but it starts with a server of the caller's choice.
+    /// The same, but it starts with a server of the caller's choice, and does not wait for lost attempts to expire.
     pub(super) fn ask_first(
         &self,
-        mut first: Option<String>,
+        first: Option<String>,
         request: Cluster,
         deadline: &mut Deadline,
         meanwhile: Meanwhile<'_>,
     ) -> Result<Result<admin::Answer, Refusal>, Error> {
-        let (change, mut count) = (Change::Cluster(request), None);
+        self.attempt(first, request, &mut None, deadline, meanwhile)
+    }
+
+    fn attempt(
+        &self,
+        mut first: Option<String>,
+        request: Cluster,
+        attempts: &mut Option<Attempts>,
+        deadline: &mut Deadline,
+        meanwhile: Meanwhile<'_>,
+    ) -> Result<Result<admin::Answer, Refusal>, Error> {
+        let change = Change::Cluster(request);
+        let work = work_of(&change.request(None));
         loop {
             let server = first.take().unwrap_or_else(|| self.any_server());
-            let response = self.ask_at_while(&server, &change.request(count), deadline, meanwhile)?;
+            let mut request = |link: &Link, left: &Deadline| Attempts::next(attempts, &change, link, left);
+            let response = self.ask_at_while(&server, &mut request, work, deadline, meanwhile)?;
             match response.inspect(|_| self.outage.end()) {
                 Ok(Err(refusal @ Refusal::Recount(due))) => {
                     first = Some(server);
-                    if count.replace(due).is_some() {
+                    if Attempts::recount(attempts, due) {
                         deadline.retry(&refusal.to_string())?;
                     }
                 }
@@ -144,20 +159,22 @@ impl Network {
         request: &Request,
         deadline: &mut Deadline,
     ) -> Result<Response, String> {
-        self.ask_at_while(address, request, deadline, &mut |_| Ok(())).map_err(|error| error.to_string())?
+        self.ask_at_while(address, &mut |_, _| request.clone(), work_of(request), deadline, &mut |_| Ok(()))
+            .map_err(|error| error.to_string())?
     }
 
     fn ask_at_while(
         &self,
         address: &str,
-        request: &Request,
+        request: &mut dyn FnMut(&Link, &Deadline) -> Request,
+        work: Duration,
         deadline: &mut Deadline,
         meanwhile: Meanwhile<'_>,
     ) -> Result<Result<Response, String>, Error> {
         self.follow_token_file();
-        let (mut question, mut work) = (Question::to(address.into()), Deadline::after(work_of(request)));
+        let (mut question, mut work) = (Question::to(address.into()), Deadline::after(work));
         loop {
-            if let Poll::Ready(response) = question.poll(self, deadline, || request.clone()) {
+            if let Poll::Ready(response) = question.poll(self, deadline, &mut *request) {
                 return Ok(response);
             }
             if deadline.passed() && work.passed() {

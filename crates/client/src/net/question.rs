@@ -7,6 +7,7 @@ use pagefold_protocol::{Refusal, Request, Response};
 
 use super::call::{Call, Progress};
 use super::failure::Failure;
+use super::link::Link;
 use super::{Deadline, Network, SLICE};
 
 pub struct Question {
@@ -29,14 +30,15 @@ impl Question {
         &mut self,
         network: &Network,
         deadline: &mut Deadline,
-        request: impl FnOnce() -> Request,
+        request: impl FnOnce(&Link, &Deadline) -> Request,
     ) -> Poll<Result<Response, String>> {
         let call = match &mut self.call {
             Some(call) => call,
             unsent => {
                 let link = ready!(network.poll_link(&self.server));
                 network.note_contact(&self.server, link.is_ok(), deadline);
-                let (link, request) = (link?, request());
+                let link = link?;
+                let request = request(&link, deadline);
                 if request.since() > link.version {
                     return Poll::Ready(Ok(Err(link.too_old())));
                 }

@@ -351,7 +351,7 @@ impl Route {
         chosen: bool,
         suspects: impl FnOnce() -> Vec<String>,
     ) -> Poll<Result<Result<Destination, String>, Error>> {
-        let request = || match (self.id, suspects()) {
+        let request = |_: &Link, _: &Deadline| match (self.id, suspects()) {
             (database, suspects) if network.heartbeat.keeps_lock_in(database) => {
                 Request::Cluster(Cluster::RouteHolder { database, suspects, chosen })
             }

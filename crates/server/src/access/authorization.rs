@@ -16,6 +16,7 @@ use crate::access::budget::Budget;
 use crate::access::limits::Limits;
 use crate::access::tenant::{Tenant, Tenants};
 use crate::naming::counts::Counting;
+use crate::request::expiry::Expiry;
 
 /// A wait for a token to expire is no longer than this at a time, since the time of day can jump.
 const LOOK_AT_CLOCK_EVERY: Duration = Duration::from_secs(10);
@@ -63,6 +64,18 @@ pub struct Requester {
     pub tenant: Arc<Tenant>,
     pub limits: Limits,
     pub counting: Counting,
+    /// When its client may have called the outcome unknown.
+    pub expiry: Expiry,
+}
+
+impl Requester {
+    /// Must come directly before the write that makes a change. A client that still waits sends that again.
+    pub fn unless_expired(&self) -> Result<(), Refusal> {
+        match self.counting {
+            Counting::Given(Some(count)) if self.expiry.has_passed() => Err(Refusal::Recount(count)),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Authorization {
@@ -180,7 +193,13 @@ impl Authorization {
     /// As of the last call of [`Authorization::grant`].
     pub fn requester(&self) -> Result<Requester, Refusal> {
         let (grant, tenant) = (self.grant.clone()?, self.tenant.clone());
-        Ok(Requester { grant, tenant, limits: self.limits, counting: Counting::Uncounted })
+        Ok(Requester {
+            grant,
+            tenant,
+            limits: self.limits,
+            counting: Counting::Uncounted,
+            expiry: Expiry::NEVER,
+        })
     }
 
     fn verify(&mut self) {

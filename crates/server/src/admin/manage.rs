@@ -64,6 +64,13 @@ impl Node {
                     is_recalled,
                 }
             }
+            Cluster::Create { name, nonce } => {
+                allow(grant, &name, Access::Write)?;
+                let database = self.create_new(&name, requester, nonce).await?;
+                let destination = self.route(database, Vec::new(), false, grant.access).await?;
+                let directions = self.directions(destination);
+                admin::Answer::Opened { database, directions, writable: true, is_recalled: false }
+            }
             Cluster::Route { database, suspects, chosen }
             | Cluster::RouteHolder { database, suspects, chosen } => {
                 let route = async {
@@ -114,6 +121,7 @@ impl Node {
                 admin::Answer::Described("has no copies of deleted packs".into())
             }
             Cluster::Retire(step) => {
+                requester.unless_expired()?;
                 crate::admin::retirement::take_step(
                     &self.archive,
                     &self.groups,
@@ -201,7 +209,9 @@ impl Node {
         let (name, counting) = (&owner.ownership().listing.name, requester.counting);
         let (mandate, _changing) = match &request {
             Manage::Fork { name: new, .. } if requester.grant.databases.covers(new.as_str()) => {
-                (Some(Mandate::take_from(name, &self.groups, counting, new).await?), None)
+                let mandate = Mandate::take_from(name, &self.groups, counting, new).await?;
+                requester.unless_expired()?;
+                (Some(mandate), None)
             }
             // It must not move another scope's count, and will be denied.
             Manage::Fork { .. } => (None, None),
@@ -222,8 +232,8 @@ impl Node {
         // The fork in between is about to go, so it takes no room and stands in for its parent.
         let databases = requester.limits.databases.map(|most| most.saturating_add(cleared.is_some().into()));
         let (name, limits) = (cleared.as_ref().unwrap_or(name), Limits { databases, ..requester.limits });
-        let requester =
-            &Requester { grant: requester.grant.clone(), tenant: requester.tenant.clone(), limits, counting };
+        let (grant, tenant) = (requester.grant.clone(), requester.tenant.clone());
+        let requester = &Requester { grant, tenant, limits, counting, expiry: requester.expiry };
         let work = owner.history().contain(Box::pin(self.carry_out(requester, owner, request, mandate)));
         let work = async { work.await.unwrap_or(Err(Refusal::Abandoned)) };
         let answer = match action {
@@ -242,6 +252,7 @@ impl Node {
     ) -> Result<Answer, Refusal> {
         let (history, listing) = (owner.history(), &owner.ownership().listing);
         let sight = Sight::of(history, &requester.grant.databases);
+        requester.unless_expired()?;
         Ok(match request {
             Manage::Info => admin::Answer::Info(Info {
                 listing: listing.clone(),
@@ -257,7 +268,7 @@ impl Node {
             Manage::Log { from, limit } => admin::Answer::Log(log(sight, from, limit).await?).into(),
             Manage::Drop => self.delete(owner).await.map(|()| Answer::Done)?,
             Manage::Discard => {
-                self.discard(owner).await?;
+                self.discard(requester, owner).await?;
                 // This frees the name, even if the command is ended before it settles the drop.
                 _ = self.look_up(&listing.name).await;
                 Answer::Done
@@ -336,6 +347,10 @@ impl Node {
             Manage::Locks(request) => admin::Answer::Locks(owner.answer_about_locks(request).await?).into(),
             Manage::Validation => admin::Answer::Validation(owner.validation()).into(),
             Manage::Settings => admin::Answer::Settings(owner.settings()).into(),
+            Manage::AllSettings(at) => {
+                admin::Answer::AllSettings(owner.all_settings(locate(history, at).await?.version).await?)
+                    .into()
+            }
             Manage::Set(setting) => {
                 self.require_upgrade(setting.since(), &format!("set {setting}")).await?;
                 owner.set(setting).await.map(|()| Answer::Done)?
@@ -369,14 +384,11 @@ impl Node {
         at: At,
         nonce: u64,
     ) -> Result<(), Refusal> {
-        // Each attempt needs an unused id. All of one request's differ only in these bits.
-        const ATTEMPT_BITS: u32 = 12;
         let group = self.groups.of(parent.ownership().listing.id).await?;
-        let request = self.scramble(nonce).await?;
-        let child = group.database_id(request << ATTEMPT_BITS | fastrand::u64(..1 << ATTEMPT_BITS));
+        let mark = self.mark_of(nonce).await?;
+        let child = mark.draw_id(&group);
         let is_done = async || match self.look_up(name).await? {
-            Some(named) if named.0 >> ATTEMPT_BITS == child.0 >> ATTEMPT_BITS => Ok(true),
-            Some(_) => Err(Refusal::Invalid(format!("{name} exists already; choose another name"))),
+            Some(named) => self.check_mark(name, named, mark).await.map(|()| true),
             None => Ok(false),
         };
         let (first, hash) = (self.groups.first(), xxh3_64_with_seed(name.as_str().as_bytes(), nonce));
@@ -410,13 +422,6 @@ impl Node {
             self.watch_working_copy(child).await;
         }
         is_done().await?.then_some(()).ok_or(Refusal::Later("the name is being created and dropped".into()))
-    }
-
-    /// A number that every server derives from a client's, and that the client cannot steer to another database's id.
-    async fn scramble(&self, nonce: u64) -> Result<u64, Refusal> {
-        let secret = self.groups.identity().await?;
-        let hash = blake3::hash([secret, nonce].map(u64::to_le_bytes).as_flattened());
-        Ok(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 
     async fn watch(&self, grant: &Grant, Watch { prefix, after }: Watch) -> Result<Heads, Refusal> {
@@ -541,6 +546,7 @@ fn action_of(request: &Manage, grant: &Grant, owner: &Owner) -> Option<(&'static
         | Manage::VerifyIndexes
         | Manage::Activity
         | Manage::Settings
+        | Manage::AllSettings(_)
         | Manage::ExactTables
         | Manage::Validation
         | Manage::Hold(None)

@@ -262,6 +262,9 @@ impl Catalog {
             if databases >= limit {
                 return Ok(Err(too_many(scope, limit)));
             }
+            if let Err(expired) = creator.unless_expired() {
+                return Ok(Err(expired));
+            }
             // One name needs no tally.
             if scope.prefix() == scope.0 {
                 return name_key.create_with(listing, guards).await.map(Ok);

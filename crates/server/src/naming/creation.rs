@@ -18,6 +18,23 @@ use crate::node::Node;
 use crate::ownership::{OwnershipRecord, OwnershipState, label};
 use crate::provenance::echoes;
 
+/// What the ids of all attempts at one request have in common, so that a repeat knows its own work.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    bits: u64,
+    /// Whether it comes from a client, which may give the number of a database that has been deleted.
+    is_chosen: bool,
+}
+
+impl Mark {
+    /// Each attempt needs an unused id, so they differ in these.
+    const ATTEMPT_BITS: u32 = 12;
+
+    pub fn draw_id(self, group: &Group) -> DatabaseId {
+        group.database_id(self.bits << Self::ATTEMPT_BITS | fastrand::u64(..1 << Self::ATTEMPT_BITS))
+    }
+}
+
 impl Node {
     /// The database with this name. One that is being dropped has none.
     pub async fn look_up(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
@@ -64,8 +81,54 @@ impl Node {
 
     /// Creates an empty database, unless another has just taken the name, and returns whichever has it.
     pub async fn create(&self, name: &Name, creator: &Requester) -> Result<DatabaseId, Refusal> {
+        self.create_marked(name, creator, Mark { bits: fastrand::u64(..), is_chosen: false }).await
+    }
+
+    /// The same, but it fails if the name is that of a database which no attempt at this request has made.
+    pub async fn create_new(
+        &self,
+        name: &Name,
+        creator: &Requester,
+        nonce: u64,
+    ) -> Result<DatabaseId, Refusal> {
+        let mark = self.mark_of(nonce).await?;
+        let named = match self.look_up(name).await? {
+            Some(named) => {
+                // A copy of this request must not make the database once the name is free.
+                Mandate::take(&self.groups, creator.counting, name).await?.spend().await?;
+                named
+            }
+            None => self.create_marked(name, creator, mark).await?,
+        };
+        self.check_mark(name, named, mark).await.map(|()| named)
+    }
+
+    /// A mark that every server derives from a client's number, and that the client cannot steer to another database's id.
+    pub async fn mark_of(&self, nonce: u64) -> Result<Mark, Refusal> {
+        let secret = self.groups.identity().await?;
+        let hash = blake3::hash([secret, nonce].map(u64::to_le_bytes).as_flattened());
+        let bits = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        Ok(Mark { bits, is_chosen: true })
+    }
+
+    /// Fails unless the database that has a name is one request's own work.
+    pub async fn check_mark(&self, name: &Name, named: DatabaseId, mark: Mark) -> Result<(), Refusal> {
+        match mark.draw_id(&*self.groups.of(named).await?).0 >> Mark::ATTEMPT_BITS
+            == named.0 >> Mark::ATTEMPT_BITS
+        {
+            true => Ok(()),
+            false => Err(Refusal::Invalid(format!("{name} exists already; choose another name"))),
+        }
+    }
+
+    async fn create_marked(
+        &self,
+        name: &Name,
+        creator: &Requester,
+        mark: Mark,
+    ) -> Result<DatabaseId, Refusal> {
         let mandate = Mandate::take(&self.groups, creator.counting, name).await?;
-        match mandate.spend_if_refused(self.create_with(&mandate, name, creator)).await {
+        match mandate.spend_if_refused(self.create_with(&mandate, name, creator, mark)).await {
             // Hundreds may be opening the name, and one of them has most likely made it.
             Err(refusal @ Refusal::Recount(_)) => self.look_up(name).await?.ok_or(refusal),
             outcome => outcome,
@@ -77,7 +140,9 @@ impl Node {
         mandate: &Mandate,
         name: &Name,
         creator: &Requester,
+        mark: Mark,
     ) -> Result<DatabaseId, Refusal> {
+        creator.unless_expired()?;
         if Scope::parent_of_working_copy(name.as_str()).is_some() {
             return Err(Refusal::Invalid(format!(
                 "names like {name} are kept for Pagefold's working copies"
@@ -88,7 +153,10 @@ impl Node {
         if group.check_number().await.is_err() {
             group = self.groups.first();
         }
-        let id = group.database_id(fastrand::u64(..));
+        let id = mark.draw_id(&group);
+        if mark.is_chosen && self.archive.has_trace_of(id).await.map_err(crate::request::refusal::of)? {
+            return Err(Refusal::Later("two databases drew the same id".into()));
+        }
         let registered =
             self.register(&self.reserve(name, &group, id).await?, creator, mandate, None).await?;
         if registered == Ok(true) {
@@ -160,6 +228,7 @@ impl Node {
         let is_added = match creator.limits.databases {
             _ if self.is_used(&listing.name).await? => Ok(false),
             Some(limit) => self.catalog.add_within(limit, listing, creator, guards).await?,
+            None if let Err(expired) = creator.unless_expired() => Err(expired),
             None => Ok(key.create_with(listing, guards).await?),
         };
         let named = if is_added == Ok(true) { Some(listing.clone()) } else { key.get().await? };

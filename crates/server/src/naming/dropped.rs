@@ -52,13 +52,17 @@ impl Node {
         {
             return Ok(false);
         }
-        mandate?.spend().await.map(|()| true)
+        let mandate = mandate?;
+        requester.unless_expired()?;
+        mandate.spend().await?;
+        requester.unless_expired().map(|()| true)
     }
 
     /// Drops a database so that it can be brought back.
-    pub async fn discard(&self, owner: &Arc<Owner>) -> Result<(), Refusal> {
+    pub async fn discard(&self, requester: &Requester, owner: &Arc<Owner>) -> Result<(), Refusal> {
         let dropped =
             self.catalog.with_next_date(&owner.ownership().listing, owner.history().drop_now()).await?;
+        requester.unless_expired()?;
         self.give_up(owner, OwnershipState::Discarding(dropped)).await
     }
 
@@ -73,7 +77,10 @@ impl Node {
             let ownership = OwnershipRecord::key(&group, database).get().await?.ok_or(Refusal::NoDatabase)?;
             allow(grant, &ownership.listing.name, Access::Admin).map(|()| (group, ownership))
         };
-        let take_mandate = async |name: &Name| Mandate::take(&self.groups, requester.counting, name).await;
+        let take_mandate = async |name: &Name| {
+            let mandate = Mandate::take(&self.groups, requester.counting, name).await?;
+            requester.unless_expired().map(|()| mandate)
+        };
         match request {
             recovery::Dropped::Clear(name) => {
                 allow(grant, &name, Access::Admin)?;

@@ -29,6 +29,7 @@ use crate::owner::{Owner, start_here};
 use crate::ownership::owner_table::OwnerEntry;
 use crate::ownership::roster::Told;
 use crate::relay::{self, RelayState};
+use crate::request::expiry::Expiry;
 use crate::request::reply::{Peer, Reply};
 use crate::request::{CommitStep, Notice, Owed, Profile, Read, Sought, Step, Turn, WAITING_BYTES, Wait};
 use crate::served::Served;
@@ -154,13 +155,21 @@ impl ClientSession {
             Request::CompareVia(database, seen) => {
                 self.compare(database, seen, length, reply, Answer::ComparedBy)
             }
-            Request::Manage(database, request) => self.manage(database, request, Uncounted, length, reply),
-            Request::Cluster(request) => self.answer(request, Uncounted, length, reply),
+            Request::Manage(database, request) => {
+                self.manage(database, request, (Uncounted, Expiry::NEVER), length, reply)
+            }
+            Request::Cluster(request) => self.answer(request, (Uncounted, Expiry::NEVER), length, reply),
             Request::Counted(count, Change::Manage(database, request)) => {
-                self.manage(database, request, Given(count), length, reply)
+                self.manage(database, request, (Given(count), Expiry::NEVER), length, reply)
+            }
+            Request::Counted(count, Change::ManageBy(database, request, limit)) => {
+                self.manage(database, request, (Given(count), Expiry::at(limit)), length, reply)
+            }
+            Request::Counted(count, Change::ClusterBy(request, limit)) => {
+                self.answer(request, (Given(count), Expiry::at(limit)), length, reply)
             }
             Request::Counted(count, Change::Cluster(request)) => {
-                self.answer(request, Given(count), length, reply)
+                self.answer(request, (Given(count), Expiry::NEVER), length, reply)
             }
         }
     }
@@ -373,7 +382,7 @@ impl ClientSession {
         &mut self,
         database: DatabaseId,
         request: Manage,
-        counting: Counting,
+        (counting, expiry): (Counting, Expiry),
         length: usize,
         mut reply: Reply,
     ) {
@@ -393,17 +402,23 @@ impl ClientSession {
         let line = (Kind::Other, self.group_of(database));
         match owner {
             Some(owner) => self.start_chore(line, reply, async move |node, requester| {
-                let requester = Requester { counting, ..requester };
+                let requester = Requester { counting, expiry, ..requester };
                 let work = node.manage(&requester, &owner, request);
                 requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
             }),
             None => self.start_chore(line, reply, async move |node, requester| {
-                node.manage_unopened(&Requester { counting, ..requester }, database, &request).await
+                node.manage_unopened(&Requester { counting, expiry, ..requester }, database, &request).await
             }),
         }
     }
 
-    fn answer(&mut self, request: Cluster, counting: Counting, length: usize, mut reply: Reply) {
+    fn answer(
+        &mut self,
+        request: Cluster,
+        (counting, expiry): (Counting, Expiry),
+        length: usize,
+        mut reply: Reply,
+    ) {
         if let Cluster::Region(request) = &request
             && let Some(answer) = self.node.region.take_farewell(request, self.node.run.number())
         {
@@ -429,7 +444,7 @@ impl ClientSession {
             None => (Kind::Other, None),
         };
         self.start_chore(line, reply, async move |node, requester| {
-            node.answer(&Requester { counting, ..requester }, request).await.map(Answer::from)
+            node.answer(&Requester { counting, expiry, ..requester }, request).await.map(Answer::from)
         });
     }
 

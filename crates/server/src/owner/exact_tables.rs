@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
+use pagefold_format::btree::Node;
 use pagefold_format::collation::Encoding;
 use pagefold_format::header::schema_cookie;
 use pagefold_format::{Page, PageNo, Version, schema, schema_table, tree};
@@ -24,6 +25,8 @@ use super::Owner;
 /// The list is stored as the value of `ids`, after these words. A release that does not know them keeps all ids exact.
 const STORED_AS: &str = "loose, and exact in ";
 const MOST_NAMED: usize = 256;
+/// SQLite calls a deeper tree corrupt.
+const MOST_LEVELS: usize = 20;
 
 /// The tables that keep exact ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +69,9 @@ struct Table {
     columns: String,
     #[serde(skip)]
     schema_row: i64,
+    /// Its highest rowid, if it has any. It is read only where a listed table may have been copied.
+    #[serde(skip)]
+    last_row: Option<i64>,
 }
 
 impl PartialEq for Table {
@@ -100,6 +106,42 @@ impl Tables {
         };
         let ahead = self.all.iter().take_while(|it| *it != old).count();
         now.all.iter().take(ahead + 1).filter(may_be).collect()
+    }
+
+    /// Those of the next schema that may have got the rows of `old` by a copy, whatever has got its name.
+    ///
+    /// Any that is new or changed and has rows may, unless it ends where it did before and `old` ended elsewhere.
+    fn copies<'a>(&self, old: &Table, now: &'a Tables) -> Vec<&'a Table> {
+        if old.last_row.is_none()
+            || now.all.iter().any(|it| it.has_place_of(old) && it.last_row >= old.last_row)
+        {
+            return Vec::new();
+        }
+        let is_another = |table: &Table, own: &Table| {
+            let is_namesake = own.name.eq_ignore_ascii_case(&table.name);
+            let has_own_rows = own.last_row == table.last_row && table.last_row != old.last_row;
+            let has_own_columns = own.columns == table.columns && own.columns != old.columns;
+            own == table && table.has_place_of(own)
+                || own != old && (is_namesake || table.has_place_of(own)) && (has_own_rows || has_own_columns)
+        };
+        let may_be =
+            |table: &&Table| table.last_row.is_some() && !self.all.iter().any(|own| is_another(table, own));
+        now.all.iter().filter(may_be).collect()
+    }
+
+    /// Finds where each table ends.
+    async fn read_last_rows(&mut self, versions: &Versions, version: Version) -> Result<(), Error> {
+        for table in &mut self.all {
+            let mut next = Some(table.root);
+            for _ in 0..MOST_LEVELS {
+                let Some(number) = next else { break };
+                let Some(stored) = versions.read(number, version).await? else { break };
+                let node = Node::guess(number, &stored.page);
+                next = node.last_child().filter(|_| node.is_interior());
+                table.last_row = node.cell_count().checked_sub(1).and_then(|last| node.row(last)?.rowid);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -150,7 +192,9 @@ impl List {
         for (name, place) in &self.tables {
             let (namesake, old) = (now.named(name), before.named(name));
             let renamed = old.map(|old| before.successors(old, now)).unwrap_or_default();
-            for table in namesake.iter().chain(&renamed) {
+            // Without a namesake, all tables count if any may be it.
+            let copies = old.filter(|_| namesake.is_some()).map(|old| before.copies(old, now));
+            for table in namesake.iter().chain(&renamed).chain(copies.iter().flatten()) {
                 list.put(&table.name, Place::Root(table.root));
             }
             let is_found = old.is_some_and(|old| {
@@ -186,8 +230,15 @@ impl List {
             return Ok(None);
         }
         for version in changes.into_iter().rev() {
-            let now = tables_at(versions, version).await?;
-            (list, before) = (list.follow(&before, &now), now);
+            let mut now = tables_at(versions, version).await?;
+            let has_changed = |old: &Table| !now.all.iter().any(|it| it == old && it.has_place_of(old));
+            if list.tables.iter().filter_map(|(name, _)| before.named(name)).any(has_changed) {
+                before.read_last_rows(versions, Version(version.0 - 1)).await?;
+                now.read_last_rows(versions, version).await?;
+            }
+            list = list.follow(&before, &now);
+            now.all.iter_mut().for_each(|it| it.last_row = None);
+            before = now;
         }
         Ok(Some(list))
     }
@@ -235,6 +286,23 @@ impl Owner {
     /// The tables that keep exact ids though the others have loose ones.
     pub fn exact_tables(&self) -> ExactTables {
         self.settings.exact_tables().map(|list| list.report()).unwrap_or_default()
+    }
+
+    /// The same for one version, which may have another schema than the one that the list was stored for.
+    pub(super) async fn exact_tables_at(
+        self: &Arc<Self>,
+        list: &List,
+        version: Version,
+    ) -> Result<ExactTables, Refusal> {
+        Ok(self.list_at(list, version).await?.report())
+    }
+
+    async fn list_at(self: &Arc<Self>, stored: &List, version: Version) -> Result<List, Refusal> {
+        match stored.follow_to(self.history.versions(), version).await {
+            Ok(Some(list)) => Ok(list),
+            Ok(None) | Err(Error::OutOfRange(_)) => Ok(List { schema: None, ..stored.clone() }),
+            Err(error) => Err(self.failed(error)),
+        }
     }
 
     /// Says in the log how writers could be spared their turns at a table's ids, unless that has been chosen already.
@@ -295,11 +363,7 @@ impl Owner {
         let Some(stored) = self.settings.exact_tables().filter(|_| !self.has_followed_schema(version)) else {
             return Ok(());
         };
-        let list = match stored.follow_to(self.history.versions(), version).await {
-            Ok(Some(list)) => list,
-            Ok(None) | Err(Error::OutOfRange(_)) => List { schema: None, ..List::clone(&stored) },
-            Err(error) => return Err(self.failed(error)),
-        };
+        let list = self.list_at(&stored, version).await?;
         if list != *stored {
             self.store_setting(("ids", &list.to_stored())).await?;
             let ExactTables { missing, .. } = list.report();
@@ -349,7 +413,13 @@ fn tables_in(pages: &HashMap<PageNo, Page>) -> Result<Vec<Table>, tree::Error> {
     let tables = rows.iter().filter(|row| text(row.kind()) == "table");
     let table = |row: &schema_table::SchemaRow| {
         let columns = text(row.sql()).split_once('(')?.1.to_owned();
-        Some(Table { name: text(row.name()), root: row.root()?, columns, schema_row: row.rowid() })
+        Some(Table {
+            name: text(row.name()),
+            root: row.root()?,
+            columns,
+            schema_row: row.rowid(),
+            last_row: None,
+        })
     };
     Ok(tables.filter_map(table).collect())
 }
@@ -365,6 +435,7 @@ mod tests {
             root: PageNo(*root),
             columns: if *name == "items" { "price)" } else { "n)" }.into(),
             schema_row: if *name == "items" { 0 } else { (*root).into() },
+            last_row: None,
         };
         Tables { all: all.iter().map(table).collect(), cookie: 0 }
     }

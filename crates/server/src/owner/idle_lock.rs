@@ -6,18 +6,14 @@ use std::time::Duration;
 use pagefold_protocol::Refusal;
 
 use super::Owner;
+use super::settings::IDLE_LOCK;
 
-// Gains that a forgotten transaction stops its database's writers only for so long. Off because a statement that only
-// computes looks idle, and would be ended too. Turn it on, longer than the longest statement, where programs may leave the
-// lock open. See journal/ending-a-hold.md.
-/// The setting's value is in milliseconds, or is no number if it is off.
-const IDLE_LOCK: &str = "idle_lock";
 /// A holder shows itself ten times a second, so a shorter limit would end some that are at work.
 const SHORTEST_IDLE_LIMIT: Duration = Duration::from_secs(1);
 
 impl Owner {
     pub(super) fn idle_limit(&self) -> Option<Duration> {
-        self.history.settings().get(IDLE_LOCK)?.parse().ok().map(Duration::from_millis)
+        self.settings.idle_lock()
     }
 
     pub(super) async fn set_idle_limit(self: &Arc<Self>, limit: Option<Duration>) -> Result<(), Refusal> {

@@ -1,19 +1,27 @@
 //! The owner's copy of its database's settings, which are durable in the manifest.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use pagefold_format::PageNo;
+use pagefold_format::{PageNo, Version};
 use pagefold_history::History;
 use pagefold_protocol::rows::{AllocationKind, IdRequest, ValidationMode};
-use pagefold_protocol::{DatabaseSettings, Ids, Setting, Validation};
+use pagefold_protocol::{AllSettings, DatabaseSettings, Ids, Refusal, Setting, Validation};
 use parking_lot::Mutex;
 
+use super::Owner;
 use super::exact_tables::List;
 
 /// What is stored along with `ids loose` to say that it is meant for every table. Version 3 meant only those with
 /// AUTOINCREMENT, and an upgrade must not loosen ids that an application may count on.
 pub const LOOSE_IN_EVERY_TABLE: (&str, &str) = ("loose_ids_cover", "every_table");
+
+// Gains that a forgotten transaction stops its database's writers only for so long. Off because a statement that only
+// computes looks idle, and would be ended too. Turn it on, longer than the longest statement, where programs may leave the
+// lock open. See journal/ending-a-hold.md.
+/// The name of `idle-lock`, whose value is `off` or milliseconds.
+pub const IDLE_LOCK: &str = "idle_lock";
 
 pub struct SettingsCache {
     current: ArcSwap<Stored>,
@@ -21,13 +29,16 @@ pub struct SettingsCache {
     refreshing: Mutex<()>,
 }
 
-#[derive(PartialEq, Eq)]
+#[derive(Default, PartialEq, Eq)]
 struct Stored {
     settings: DatabaseSettings,
     /// Whether it has `ids loose` as version 3 meant that.
     is_loose_only_with_sequences: bool,
     zeroes: bool,
     exact_tables: Option<Arc<List>>,
+    idle_lock: Option<Duration>,
+    /// The names of those that this release can't read.
+    unknown: Vec<String>,
 }
 
 impl SettingsCache {
@@ -65,6 +76,10 @@ impl SettingsCache {
         self.current.load().zeroes
     }
 
+    pub fn idle_lock(&self) -> Option<Duration> {
+        self.current.load().idle_lock
+    }
+
     pub fn is_loose_only_with_sequences(&self) -> bool {
         self.current.load().is_loose_only_with_sequences
     }
@@ -91,15 +106,56 @@ impl SettingsCache {
     }
 }
 
-/// The upgrade gate keeps a later release's settings away from this one, so there are none to pass over.
+impl Owner {
+    /// What a copy of one version is to have.
+    pub async fn all_settings(self: &Arc<Self>, version: Version) -> Result<AllSettings, Refusal> {
+        let stored = self.settings.current.load_full();
+        // With no `..`, so that a new setting does not compile until it is told of.
+        let Stored {
+            settings: DatabaseSettings { validation, ids },
+            // An application may count on the other tables' ids, and `ids loose` no longer spares those.
+            is_loose_only_with_sequences,
+            zeroes,
+            exact_tables,
+            idle_lock,
+            unknown,
+        } = &*stored;
+        Ok(AllSettings {
+            validation: *validation,
+            ids: if *is_loose_only_with_sequences { Ids::Exact } else { *ids },
+            exact_tables: match exact_tables {
+                Some(list) => self.exact_tables_at(list, version).await?,
+                None => Default::default(),
+            },
+            secure_delete: *zeroes,
+            idle_lock: *idle_lock,
+            retention: self.history.retention(),
+            unknown: unknown.clone(),
+        })
+    }
+}
+
+/// The only reader of the words in a manifest. A fork, a backup and a follower copy those whole, known or not.
 fn stored_in(history: &History) -> Stored {
-    let words = history.settings();
-    let settings = words.iter().filter_map(|(name, value)| Setting::parse(name, value).ok());
-    let zeroes = settings.clone().any(|it| it == Setting::SecureDelete(true));
-    let settings = settings.fold(DatabaseSettings::default(), DatabaseSettings::with);
-    let is_loose_only_with_sequences =
-        settings.ids == Ids::Loose && !words.contains_key(LOOSE_IN_EVERY_TABLE.0);
-    let exact_tables = words.get("ids").and_then(|it| List::from_stored(it)).map(Arc::new);
-    let settings = if exact_tables.is_some() { settings.with(Setting::Ids(Ids::Loose)) } else { settings };
-    Stored { settings, is_loose_only_with_sequences, zeroes, exact_tables }
+    let (words, mut stored) = (history.settings(), Stored::default());
+    for (name, value) in &words {
+        match Setting::parse(name, value) {
+            Ok(Setting::Validation(validation)) => stored.settings.validation = validation,
+            Ok(Setting::Ids(ids)) => {
+                stored.settings.ids = ids;
+                stored.is_loose_only_with_sequences =
+                    ids == Ids::Loose && !words.contains_key(LOOSE_IN_EVERY_TABLE.0);
+            }
+            Ok(Setting::SecureDelete(is_on)) => stored.zeroes = is_on,
+            Err(_) => match name.as_str() {
+                "ids" if let Some(list) = List::from_stored(value) => {
+                    (stored.settings.ids, stored.exact_tables) = (Ids::Loose, Some(list.into()));
+                }
+                IDLE_LOCK => stored.idle_lock = value.parse().ok().map(Duration::from_millis),
+                name if name == LOOSE_IN_EVERY_TABLE.0 => {}
+                _ => stored.unknown.push(name.clone()),
+            },
+        }
+    }
+    stored
 }

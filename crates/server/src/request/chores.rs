@@ -63,6 +63,7 @@ impl Profile {
             Locks(pagefold_protocol::locks::Request::Outline) => BROWSE,
             Locks(_) => ADMINISTER,
             ExactTables => BROWSE,
+            AllSettings(at) => Self { reads: *at, ..BROWSE },
             // A loan has the whole history, and so needs a token for all databases too.
             Lend | RenewLoan { .. } => ADMINISTER,
             Region(region::Step::Read { most_bytes, .. }) => {
@@ -78,7 +79,7 @@ impl Profile {
     pub fn of_cluster(request: &Cluster) -> (Self, Option<Sought<'_>>) {
         use Cluster::*;
         match request {
-            Open { name, .. } => (CHORE, Some(Sought::Name(name))),
+            Open { name, .. } | Create { name, .. } => (CHORE, Some(Sought::Name(name))),
             Route { database, suspects, .. } | RouteHolder { database, suspects, .. } => (
                 Self { bytes: WAITING_BYTES + size_of_val(&suspects[..]), may_reclaim: true, ..CHORE },
                 Some(if matches!(request, Route { .. }) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use pagefold_bench::{Engine, Job, Part, Process, Replicas};
-use pagefold_client::{Admin, Client, DatabaseSettings, Settings};
+use pagefold_client::{Admin, Client, DatabaseSettings, Setting, Settings};
 use tempfile::TempDir;
 
 use super::worker_command;
@@ -105,8 +105,9 @@ impl Site {
         let admin = Admin::new(Client::new(Settings { url: self.url.clone(), ..Settings::from_env()? })?);
         for number in part.numbers(job) {
             let name = job.database_name(number)?;
-            let present = admin.settings(&name)?.each();
-            let mut missing = wanted.each().into_iter().filter(|setting| !present.contains(setting));
+            let each = |it: DatabaseSettings| [Setting::Validation(it.validation), Setting::Ids(it.ids)];
+            let present = each(admin.settings(&name)?);
+            let mut missing = each(wanted).into_iter().filter(|setting| !present.contains(setting));
             missing.try_for_each(|setting| admin.set(&name, setting))?;
             job.retention.map(|window| admin.set_retention(&name, window)).transpose()?;
         }

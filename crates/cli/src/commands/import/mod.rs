@@ -169,7 +169,7 @@ fn notice(tables: &[String], name: &Name) -> String {
 }
 
 /// Must come before a name is made for a copy. It keeps `migrate` from taking what a kill leaves for a new tenant.
-pub fn announce(admin: &Admin, name: &Name) -> Result<(), pagefold_client::Error> {
+fn announce(admin: &Admin, name: &Name) -> Result<(), pagefold_client::Error> {
     if admin.exists(name.as_str())? { Ok(()) } else { admin.announce_copy(name) }
 }
 
@@ -181,20 +181,36 @@ pub fn copy(
     note: Option<Label>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Version> {
-    let file = source.open()?;
-    let mut page = vec![0; source.shape.page_size.bytes()];
     announce(&Admin::new(client.clone()), name)?;
-
     let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
     let mut db = Connection::open(client.clone(), target)?;
     db.set_note(note);
-    db.begin(Purpose::Bulk, &mut busy_handler())?;
-    // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
-    let is_empty = db.read(&mut page, 0, &mut busy_handler())? == 0;
-    ensure!(is_empty, "{name} exists already, and has been left as it is; choose another name");
-    db.begin_write()?;
-    db.write_as_copy(&pagefold_client::Admin::new(client), name.as_str())?;
+    begin_if_empty(&mut db, name, Purpose::Bulk)?;
+    write_pages(source, &mut db, &Admin::new(client), name, progress)?;
+    db.commit(&mut busy_handler())?;
+    Ok(db.version())
+}
 
+/// Begins the transaction that fills a database.
+pub fn begin_if_empty(db: &mut Connection, name: &Name, purpose: Purpose) -> anyhow::Result<()> {
+    db.begin(purpose, &mut busy_handler())?;
+    // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
+    let is_empty = db.read(&mut [0; header::LENGTH], 0, &mut busy_handler())? == 0;
+    ensure!(is_empty, "{name} exists already, and has been left as it is; choose another name");
+    Ok(())
+}
+
+/// Writes a whole file in that transaction.
+pub fn write_pages(
+    source: &Source,
+    db: &mut Connection,
+    admin: &Admin,
+    name: &Name,
+    progress: &ProgressBar,
+) -> anyhow::Result<()> {
+    let (file, mut page) = (source.open()?, vec![0; source.shape.page_size.bytes()]);
+    db.begin_write()?;
+    db.write_as_copy(admin, name.as_str())?;
     for offset in (0..source.shape.file_size()).step_by(page.len()) {
         file.read_exact_at(&mut page, offset)?;
         if offset == 0 {
@@ -203,7 +219,5 @@ pub fn copy(
         db.write(&page, offset)?;
         progress.set_position(offset);
     }
-    source.ensure_unchanged()?;
-    db.commit(&mut busy_handler())?;
-    Ok(db.version())
+    source.ensure_unchanged()
 }

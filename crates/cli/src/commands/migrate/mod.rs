@@ -14,6 +14,7 @@ use pagefold_client::{Admin, At, Error, Name};
 use serde_json::json;
 
 use self::folder::Step;
+pub use self::readiness::unfinished_among;
 use self::readiness::{Readiness, Records, Surveyed};
 use super::sql::{Engine, process};
 use crate::each::{Done, Each, Tally};

@@ -115,8 +115,13 @@ fn unfinished(admin: &Admin, read: &[(&Name, &Ledger)]) -> anyhow::Result<HashSe
     let new = Vec::from_iter(
         read.iter().filter(|(_, ledger)| ledger.0.is_empty()).map(|(name, _)| (*name).clone()),
     );
+    unfinished_among(admin, &new)
+}
+
+/// The same among any.
+pub fn unfinished_among(admin: &Admin, names: &[Name]) -> anyhow::Result<HashSet<Name>> {
     let mut empty = BTreeMap::new();
-    for info in survey::collect(&new, |name| admin.info(name.as_str())) {
+    for info in survey::collect(names, |name| admin.info(name.as_str())) {
         match info {
             Ok(info) if info.head.version == Version(0) => {
                 _ = empty.insert(info.listing.name, info.listing.created)

@@ -18,6 +18,7 @@ use pagefold_protocol::{Answer, Change, Handle, Name, ProtocolVersion, Request, 
 pub use self::outcome::{Outcome, Retry};
 use self::reservation::Reservation;
 pub use self::sending::is_for_reader;
+use super::Attempts;
 use super::call::Call;
 use super::course::Course;
 use super::gate::{Cause, Place};
@@ -383,18 +384,36 @@ impl Remote {
     pub fn manage(
         &mut self,
         request: Manage,
-        count: &mut Option<u64>,
+        attempts: &mut Option<Attempts>,
         finding: &mut Deadline,
         mut work: Deadline,
     ) -> Outcome<Answer> {
         let (change, mut was_recounted) = (Change::Manage(self.route.id, request), false);
         loop {
-            let call = self.send_any(&change.request(*count), finding);
+            let request = match attempts {
+                None => Ok(change.request(None)),
+                Some(_) => {
+                    self.link_to_owner(finding).map(|it| Attempts::next(attempts, &change, &it, finding))
+                }
+            };
+            let call = request.and_then(|request| self.send_any(&request, finding));
             let outcome = self.finish(call, &mut work);
+            attempts
+                .iter_mut()
+                .filter(|_| !matches!(outcome, Outcome::Lost(_)))
+                .for_each(Attempts::note_answer);
             let Outcome::Again(Retry::Recount(due)) = outcome else { return outcome };
-            *count = Some(due);
+            Attempts::recount(attempts, due);
             if std::mem::replace(&mut was_recounted, true) {
                 return outcome;
+            }
+        }
+    }
+
+    fn link_to_owner(&self, deadline: &mut Deadline) -> Result<Arc<super::link::Link>, Error> {
+        loop {
+            if let std::task::Poll::Ready(link) = self.route.poll_link(&self.network, deadline) {
+                return link;
             }
         }
     }
