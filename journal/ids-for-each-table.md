@@ -76,3 +76,7 @@ Exact tables beside ordered ones are refused. A prototype of that made 55 orders
 ## The line in the log
 
 It is the server's, once for each owner. In the extension it would be one for each process, on standard error, since few programs listen to `sqlite3_log`.
+
+## A copy whose name goes to a third table
+
+That case is [now found by where the tables end](bugs/copied-table-gets-loose-ids.md).

@@ -84,6 +84,15 @@ def kids(pid):
     return found
 
 
+def has_open(process, folder, text):
+    """Whether a file that it has open in a folder has these bytes, though the file may have no name."""
+    for link in glob.glob(f"/proc/{process.pid}/fd/*"):
+        with contextlib.suppress(OSError):
+            if os.readlink(link).startswith(str(folder)) and text in open(link, "rb").read():
+                return True
+    return False
+
+
 def kill(*processes):
     for process in processes:
         process.kill()

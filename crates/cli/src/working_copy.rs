@@ -56,14 +56,12 @@ pub fn delete_all_of(admin: &Admin, parent: &Name) -> anyhow::Result<()> {
     Vec::from_iter(copies).iter().try_for_each(|it| delete(admin, it.name.as_str()))
 }
 
-/// Deletes those that are kept as dropped, as a follower of release 0.2.0 kept them. Nobody would bring one back.
-pub fn delete_dropped(admin: &Admin) -> anyhow::Result<()> {
-    for dropped in admin.list_dropped()?.found {
-        if Scope::parent_of_working_copy(dropped.listing.name.as_str()).is_some() {
-            admin
-                .purge(dropped.listing.id)
-                .with_context(|| format!("cannot delete {}", dropped.listing.name))?;
-        }
+/// Deletes those among some dropped databases, as a follower of release 0.2.0 kept them. Says whether there were any.
+pub fn delete_dropped(admin: &Admin, dropped: &[Listing]) -> anyhow::Result<bool> {
+    let copies =
+        Vec::from_iter(dropped.iter().filter(|it| Scope::parent_of_working_copy(it.name.as_str()).is_some()));
+    for copy in &copies {
+        admin.purge(copy.id).with_context(|| format!("cannot delete {}", copy.name))?;
     }
-    Ok(())
+    Ok(!copies.is_empty())
 }

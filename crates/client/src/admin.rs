@@ -1,5 +1,6 @@
 //! Managing databases and their history.
 
+mod id_choice;
 mod locks;
 mod settings;
 
@@ -13,6 +14,7 @@ use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::placement::{RelayReport, ServerPlacement};
 use pagefold_protocol::{Answer, Name, Request, feed};
 
+pub use self::id_choice::IdChoice;
 use crate::net::{Attempts, Deadline, LONGEST_WORK, Network, Outcome, Remote};
 use crate::{Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, LogPart, NodeStatus, Status};
 
@@ -293,6 +295,14 @@ impl Admin {
     pub fn validation(&self, name: &str) -> Result<ValidationReport, Error> {
         match self.manage(name, Manage::Validation)? {
             Answer::Admin(admin::Answer::Validation(report)) => Ok(report),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// The address of a supervisor, if the cluster has any. That takes a token for all databases.
+    pub fn supervisor(&self) -> Result<Option<String>, Error> {
+        match self.client.process()?.network.ask_any(Cluster::Status)?? {
+            admin::Answer::Status(status, _) => Ok(status.supervisor),
             _ => Err(Error::unexpected_answer()),
         }
     }

@@ -37,6 +37,7 @@ mod supervisor;
 mod vitals;
 
 pub use doctor::{Surroundings, examine_certificate, examine_clock};
+pub use etcd::kept::KEEPS_STORE;
 pub use layout::Layout;
 pub use local::Local;
 pub use plan::Plan;

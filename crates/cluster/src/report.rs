@@ -581,7 +581,10 @@ impl Reporter {
         let mut health: Vec<_> = nodes
             .iter()
             .zip(troubles)
-            .map(|(it, trouble)| Health::new(&self.plan, &it.me, trouble))
+            .map(|(it, trouble)| Health {
+                warning: etcd::kept::describe(&it.folder()),
+                ..Health::new(&self.plan, &it.me, trouble)
+            })
             .collect();
         if let Some(fault) = self.links.fault() {
             let machine = self.links.machine();

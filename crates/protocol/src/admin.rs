@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::audit::LogEntry;
 use crate::audit::{Action, Bookmark, Finding, Inquiry, LogPart};
 pub use crate::name::Listing;
+pub use crate::settings::ExactTables;
 use crate::transaction::TreeReport;
 use crate::{At, DatabaseSettings, Name, Setting, feed, recovery};
 
@@ -300,15 +301,6 @@ pub enum Answer {
     Locks(crate::locks::Locks),
     /// For `AllSettings`.
     AllSettings(crate::AllSettings),
-}
-
-/// The tables that keep exact ids, though a database's others have loose ones.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExactTables {
-    /// Their names, which follow a rename.
-    pub names: Vec<String>,
-    /// Those that have gone, and may be any other table by now. While there is one, all ids are exact.
-    pub missing: Vec<String>,
 }
 
 /// What time it is in a cluster.

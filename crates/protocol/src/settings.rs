@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::admin::ExactTables;
-
 /// All of one database's settings. Whatever copies or shows them names each field, and uses no `..`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AllSettings {
@@ -14,6 +12,8 @@ pub struct AllSettings {
     pub validation: Validation,
     /// What is promised of the ids that SQLite assigns.
     pub ids: Ids,
+    /// Whether loose ids are only for tables with AUTOINCREMENT, as format 3 meant them. Nothing sets that any more.
+    pub spares_plain_rowids: bool,
     /// The exceptions to loose ids.
     pub exact_tables: ExactTables,
     /// Whether the unused bytes of committed pages are cleared.
@@ -36,9 +36,27 @@ impl AllSettings {
 
     /// Whether it has nothing that `pagefold set` has to give a new database.
     pub fn are_plain(&self) -> bool {
-        let Self { validation, ids, exact_tables: _, secure_delete, idle_lock, retention: _, unknown } = self;
+        let Self {
+            validation,
+            ids,
+            spares_plain_rowids: _,
+            exact_tables: _,
+            secure_delete,
+            idle_lock,
+            retention: _,
+            unknown,
+        } = self;
         (*validation, *ids, *secure_delete, *idle_lock) == Default::default() && unknown.is_empty()
     }
+}
+
+/// The tables that keep exact ids, though a database's others have loose ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExactTables {
+    /// Their names, which follow a rename.
+    pub names: Vec<String>,
+    /// Those that have gone, and may be any other table by now. While there is one, all ids are exact.
+    pub missing: Vec<String>,
 }
 
 /// The two of [`AllSettings`] that a database's writers are told of.

@@ -5,6 +5,8 @@ Promise: docs/deploy.md, `--cancel` "deletes the copies", and `drop --forever` d
 
 Cause: S3 can't fence a put. A cancel waits 22 s for those of a dead server (server/src/admin/retirement/turn.rs).
 
+A purge once succeeded while that copy was still on its way.
+
 Control: the put ends before the cancel.
 """
 
@@ -14,7 +16,7 @@ import threading
 import time
 import urllib.parse
 
-from rig.by_url import must, serve, spawn, write
+from rig.by_url import must, pf, serve, spawn, write
 from rig.etcd import etcd
 from rig.processes import kill_tree
 from rig.script import CONTROL, give_up, verdict
@@ -104,6 +106,13 @@ if CONTROL:
     may_end.set()
 serve("server", server.address, *stores)
 must(url, "cluster", "retire-cell", 1, "--cancel")
+must(url, "undrop", name)
+purge = pf(url, "gc", name, "--purge")
+if not CONTROL and "may still carry it out; purge again in" not in purge.stderr:
+    verdict(True, f"with a copy of its pack on the way, the purge said: {purge.stdout + purge.stderr}")
+other = next(line.split()[0] for line in must(url, "list").splitlines() if line.split()[-1] == "1" and line.split()[0] != name)
+must(url, "gc", other, "--purge")
+must(url, "drop", name)
 may_end.set()
 time.sleep(1)
 must(url, "drop", name, "--forever", "--yes")

@@ -5,6 +5,7 @@ one's copies. Cause: the request did not say which retirement it was meant for. 
 import contextlib
 import glob
 import os
+import re
 import socket
 import threading
 import time
@@ -14,8 +15,8 @@ from rig.etcd import etcd
 from rig.script import CONTROL, TMP, give_up, verdict
 
 RETIRE = "cluster", "retire-cell", "1"
-# The end of a request to reopen cell 1.
-REOPEN = b"\x02\x01"
+# A request to reopen cell 1 that has a count and an expiry. One that only asks for the count can change nothing.
+REOPEN = re.compile(b"\x01\x00\x03.\x02\x01", re.DOTALL)
 is_held, may_pass = threading.Event(), threading.Event()
 
 
@@ -26,8 +27,7 @@ def relay(source, target, is_request):
 
 def pass_on(source, target, is_request):
     while data := source.recv(65536):
-        # A request that only asks for the count can change nothing.
-        if is_request and data.endswith(REOPEN) and (data[-5:-3] != b"\x00\x01" or data[-6] == 1):
+        if is_request and REOPEN.search(data):
             is_held.set()
             may_pass.wait()
         target.sendall(data)
@@ -49,7 +49,8 @@ must(server.url, "move", "shop", "--cell", "1")
 must(server.url, "drop", "shop")
 listener = socket.create_server(("127.0.0.1", 0))
 threading.Thread(target=accept, args=(listener, server.address), daemon=True).start()
-cancel = spawn(f"pagefold://127.0.0.1:{listener.getsockname()[1]}", *RETIRE, "--cancel")
+# It must not merely have expired.
+cancel = spawn(f"pagefold://127.0.0.1:{listener.getsockname()[1]}", *RETIRE, "--cancel", PAGEFOLD_TIMEOUT="60")
 is_held.wait(20) or give_up("the cancel was not seen")
 if CONTROL:
     may_pass.set()

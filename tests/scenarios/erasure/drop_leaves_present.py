@@ -4,10 +4,9 @@
 Cause: `destroy` (history/src/sweep.rs) only let the file be closed, which keeps it for five minutes of a server's running.
 """
 
-import subprocess
-
 from rig.connections import SERIES
 from rig.lone import elsewhere
+from rig.processes import has_open
 from rig.programs import pf, serve
 from rig.script import TMP, need, succeeded, verdict, wait_for
 
@@ -17,7 +16,7 @@ def run(*statements):
 
 
 def has_secret():
-    return subprocess.run(["grep", "-rqs", "SECRET", TMP + "/data/cache/present"]).returncode == 0
+    return has_open(server, TMP + "/data/cache", b"SECRET" + b"x" * 500)
 
 
 def read_all():
@@ -25,7 +24,7 @@ def read_all():
     return has_secret()
 
 
-serve("--cache", "1MB", "--disk-cache", "1GB")
+server = serve("--cache", "1MB", "--disk-cache", "1GB")
 run("CREATE TABLE t(v)", SERIES % 3000 + "INSERT INTO t SELECT printf('SECRET%.*c', 2000, 'x') FROM q")
 succeeded(pf("gc", "shop"))
 need(wait_for(read_all, 200), "the database got no file of its current pages")

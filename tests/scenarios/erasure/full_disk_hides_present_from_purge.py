@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A server that starts on a nearly full disk keeps its last run's files of current pages for ever, and no purge reaches them.
+"""A server that starts on a nearly full disk keeps an earlier run's files of current pages for ever, and no purge reaches them.
 
 Cause: `presents` (cli/src/commands/serve.rs) took a disk cache that has no room just now for one that is turned off.
 
@@ -18,7 +18,7 @@ if "OWN_MOUNTS" not in os.environ:
 from rig.connections import SERIES
 from rig.lone import elsewhere
 from rig.processes import stop
-from rig.programs import free_port, pf, serve_at
+from rig.programs import free_port, pf, previous, serve_at, using
 from rig.script import CONTROL, TMP, cleanups, need, succeeded, verdict, wait_for
 
 cache, port = Path(TMP, "data/cache"), free_port()
@@ -44,7 +44,9 @@ def read_all():
     return has_secret()
 
 
-server = serve()
+# Only its files have names.
+with using(previous()):
+    server = serve()
 run("CREATE TABLE t(v)", SERIES % 3000 + "INSERT INTO t SELECT printf('SECRET%.*c', 2000, 'x') FROM q")
 succeeded(pf("gc", "shop"))
 need(wait_for(read_all, 200), "the database got no file of its current pages")

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use pagefold_client::{Admin, At, Client, Settings};
 use pagefold_tests::*;
 
 use crate::guarded::Guarded;
@@ -124,7 +125,10 @@ fn a_fork_that_is_being_cleared_is_in_no_scope_without_its_parent() {
     let server = Guarded::start();
     let (owner, guest) =
         (server.keys.token("theirs/*", "admin"), server.keys.token("theirs/shop.*", "admin"));
-    server.command(&owner, &format!("fork theirs/shop {BETWEEN} --same-tenant")).unwrap();
+    let settings = Settings { token: Some(owner.clone()), ..Settings::new(&server.pagefold.url) };
+    Admin::new(Client::new(settings).unwrap())
+        .fork_for_same_tenant("theirs/shop", BETWEEN, At::Latest)
+        .unwrap();
     server.command(&guest, &format!("export {BETWEEN} file")).unwrap_err();
     server.command(&guest, &format!("fork {BETWEEN} theirs/shop.mine --same-tenant")).unwrap_err();
     assert!(!server.command(&guest, "list").unwrap().contains(BETWEEN));

@@ -5,6 +5,7 @@ use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{fs, thread};
 
+use pagefold_client::{Admin, At, Client, Settings};
 use pagefold_tests::{Sql, retry};
 use serde_json::json;
 
@@ -78,7 +79,13 @@ fn a_rehearsal_changes_nothing_a_canary_only_the_first_and_the_status_says_who_i
     let fleet = Fleet::serve().with_tenants(3);
     fleet.open("tenants/2").run("INSERT INTO log VALUES (1), (1)");
     fleet.write("10_cents.sql", &format!("{CENTS} CREATE UNIQUE INDEX once ON log(a)"));
-    fleet.run("fork tenants/0 tenants/0.pagefold-rehearsal");
+    fleet.assert_refused(
+        "fork tenants/0 tenants/0.pagefold-rehearsal",
+        "are kept for Pagefold's working copies",
+    );
+    let settings = Settings { token: Some(fleet.token.clone()), ..Settings::new(&fleet.pagefold.url) };
+    let admin = Admin::new(Client::new(settings).unwrap());
+    admin.fork_for_same_tenant("tenants/0", "tenants/0.pagefold-rehearsal", At::Latest).unwrap();
     fleet.assert_refused(&format!("{MIGRATE} --dry-run"), "2 would be applied, 0 done already, 1 failed");
     assert_eq!((fleet.prices(), fleet.lines("list")[0].as_array().unwrap().len()), (vec![7; 3], 3));
     for _ in 0..2 {

@@ -2,10 +2,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pagefold_client::{Admin, Name, Purged};
+use pagefold_client::{Admin, Listing, Name, Purged};
 use pagefold_recovery::region::may_be_follower;
 
 use super::follow::other_region;
+use super::status::supervised;
 use crate::options::admin;
 use crate::scrub::dividers;
 use crate::scrub::kept_keys::OldestVersion;
@@ -72,6 +73,7 @@ struct Outcome {
 fn purge(admin: &Admin, name: &Name, this_region_only: bool, daily: bool) -> anyhow::Result<Vec<String>> {
     let outcome = purge_with_keys(admin, name, daily, Region::Own)?;
     let Outcome { mut notes, mut delays, follower } = outcome;
+    notes.extend(kept_stores(admin));
     notes.extend(admin.pack_stores().map(|stores| format!("Its packs are in {stores}.")));
     if let Some(url) = follower.filter(|_| !this_region_only) {
         let theirs = purge_follower(admin, &url, name, daily);
@@ -133,7 +135,6 @@ fn purge_with_keys(admin: &Admin, name: &Name, daily: bool, region: Region) -> a
 }
 
 fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<Outcome> {
-    working_copy::delete_dropped(admin)?;
     let Purged { report, mut delays } = admin.purge_expired(name.as_str())?;
     let mut copies = report.copies.unwrap_or_default();
     let mut notes = Vec::from_iter(
@@ -189,15 +190,27 @@ fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<Outcome> {
          If they are gone for good, wipe their disks and add --forget-stopped-servers",
         copies.servers.join(", ")
     );
-    check_no_replaced_copy(admin, name)?;
+    let dropped = Vec::from_iter(admin.list_dropped()?.whole()?.into_iter().map(|it| it.listing));
+    if working_copy::delete_dropped(admin, &dropped)? {
+        return purge_region(admin, name);
+    }
+    check_no_replaced_copy(admin, name, &dropped)?;
     Ok(Outcome { notes, delays, follower })
 }
 
+/// Such a store may have the only copy of a commit, so no purge deletes it. Only a token for all databases is told of them.
+fn kept_stores(admin: &Admin) -> Vec<String> {
+    let nodes = admin.supervisor().ok().flatten().and_then(|it| supervised(&it).ok()).unwrap_or_default();
+    let keepers = nodes.into_iter().filter_map(|it| Some((it.name, it.warning?)));
+    let keepers = keepers.filter(|(_, warning)| warning.starts_with(pagefold_cluster::KEEPS_STORE));
+    keepers.map(|(name, warning)| format!("No purge reaches this: {name} {warning}.")).collect()
+}
+
 /// `follow` keeps a copy that it replaces as a dropped database. That may have commits which its source has lost.
-fn check_no_replaced_copy(admin: &Admin, name: &Name) -> anyhow::Result<()> {
+fn check_no_replaced_copy(admin: &Admin, name: &Name, dropped: &[Listing]) -> anyhow::Result<()> {
     let live = admin.info(name.as_str())?.listing;
-    let dropped = admin.list_dropped()?.whole()?.into_iter().map(|it| it.listing);
-    let copies = dropped.filter(|it| it.name == *name && it.created == live.created && it.id != live.id);
+    let copies =
+        dropped.iter().filter(|it| it.name == *name && it.created == live.created && it.id != live.id);
     let commands =
         Vec::from_iter(copies.map(|it| format!("`pagefold drop {name} --forever --id {}`", it.id)));
     ensure!(
@@ -214,7 +227,8 @@ fn purge_follower(source: &Admin, url: &str, name: &Name, daily: bool) -> anyhow
     let follower = other_region("FOLLOWER", url, Duration::MAX)?;
     let created = |admin: &Admin| admin.info(name.as_str()).map(|it| it.listing.created);
     ensure!(may_be_follower(&follower, source) && created(&follower)? == created(source)?, STRANGER);
-    let outcome = purge_with_keys(&follower, name, daily, Region::Follower)?;
+    let mut outcome = purge_with_keys(&follower, name, daily, Region::Follower)?;
+    outcome.notes.extend(kept_stores(&follower));
     // Only a source names one, which even a tenant's token sees.
     ensure!(outcome.follower.is_none(), STRANGER);
     Ok(outcome)

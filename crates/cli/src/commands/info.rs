@@ -17,8 +17,16 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let admin = admin()?;
     let Info { listing, owner, epoch, head, oldest, stored_bytes, .. } = admin.info(args.name.as_str())?;
-    let AllSettings { validation, ids, exact_tables: exact, secure_delete, idle_lock, retention, unknown } =
-        admin.all_settings(args.name.as_str(), At::Latest)?;
+    let AllSettings {
+        validation,
+        ids,
+        spares_plain_rowids: _,
+        exact_tables: exact,
+        secure_delete,
+        idle_lock,
+        retention,
+        unknown,
+    } = admin.all_settings(args.name.as_str(), At::Latest)?;
     if !unknown.is_empty() {
         output::warn(&[format!(
             "it also has settings that this release does not know: {}",

@@ -71,7 +71,7 @@ pub fn seen_by_servers(admin: &Admin) -> Result<Vec<NodeStatus>> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn supervised(supervisor: &str) -> Result<Vec<Health>> {
+pub async fn supervised(supervisor: &str) -> Result<Vec<Health>> {
     survey(supervisor).await
 }
 

@@ -25,6 +25,7 @@ impl Admin {
         Ok(AllSettings {
             validation: self.settings(name)?.validation,
             ids,
+            spares_plain_rowids: false,
             exact_tables: exact,
             secure_delete: self.storage(name)?.is_some_and(|it| it.zeroes),
             idle_lock: self.outline_of_locks(name)?.idle_limit,
@@ -36,13 +37,21 @@ impl Admin {
     /// Gives an empty database these settings. It changes only those that differ, since each change takes an admin's token.
     pub fn copy_settings(&self, name: &str, wanted: &AllSettings) -> Result<(), Error> {
         // With no `..`, so that a new setting does not compile until it is copied too.
-        let AllSettings { validation, ids, exact_tables, secure_delete, idle_lock, retention, unknown: _ } =
-            wanted;
+        let AllSettings {
+            validation,
+            ids,
+            spares_plain_rowids,
+            exact_tables,
+            secure_delete,
+            idle_lock,
+            retention,
+            unknown: _,
+        } = wanted;
         wanted.check_known().map_err(Error::Invalid)?;
         let own = self.all_settings(name, At::Latest)?;
-        let ids = match exact_tables.missing.is_empty() {
+        let ids = match exact_tables.missing.is_empty() && !spares_plain_rowids {
             true => IdChoice { ids: *ids, exact: exact_tables.clone() },
-            // That is what the original has in effect.
+            // No table may get looser ids than it has in the original.
             false => IdChoice { ids: Ids::Exact, exact: Default::default() },
         };
         let change =

@@ -27,6 +27,8 @@ use crate::erasure::{KeptStore, surplus_store};
 use crate::files::{self, KEPT};
 use crate::node::Node;
 
+/// How the warning begins of a member that keeps a store.
+pub const KEEPS_STORE: &str = "keeps an earlier store";
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// The endings of a store that has yet to be searched for lost commits, and of one that has been.
 const NEW: &str = "db";
@@ -190,6 +192,19 @@ fn list(folder: &Path) -> io::Result<Vec<(PathBuf, KeptStore)>> {
     }
     stores.sort_by_key(|(_, store)| std::cmp::Reverse(store.age));
     Ok(stores)
+}
+
+/// What a member keeps, in words that follow its name. No purge reaches that.
+pub fn describe(folder: &Path) -> Option<String> {
+    let stores = list(folder).ok()?;
+    let (since, are_searched) =
+        (stores.first()?.1.age.as_secs(), stores.iter().all(|(_, it)| it.is_searched));
+    let until = if are_searched { "for a week" } else { "until it has been searched for lost commits" };
+    Some(format!(
+        "{KEEPS_STORE} in {}, with the last commits of {} ago, {until}",
+        folder.join(KEPT).display(),
+        pagefold_format::words::duration(Duration::from_secs(since))
+    ))
 }
 
 fn remove_surplus(folder: &Path) -> Result<()> {

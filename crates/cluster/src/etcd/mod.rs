@@ -19,6 +19,7 @@ pub mod steal;
 mod store;
 mod structure;
 mod stuck_leader;
+mod turnover;
 mod wal;
 
 use std::convert::Infallible;
@@ -182,6 +183,7 @@ impl Service for Member {
         tokio::join!(
             leadership::keep_group_whole(node, self),
             snapshots::keep_log_short(node),
+            turnover::keep_log_young(node),
             steal::keep_lead_on_a_quick_machine(node),
             slow_disk::keep_lead_on_a_quick_disk(node)
         )

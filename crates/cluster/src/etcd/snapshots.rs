@@ -37,11 +37,19 @@ async fn hasten_snapshot(node: &Node) -> Result<()> {
     if !node.state.borrow().settled || !is_long(&folder)? {
         return Ok(());
     }
+    bring_about(&group_of(node)?, || Ok(!is_long(&folder)?)).await
+}
+
+pub fn group_of(node: &Node) -> Result<Etcd> {
     let urls = node.plan.client_urls(node.plan.with_role(node.me.role));
-    let group = Etcd::with_credentials(&urls, &node.plan.credentials(node.machine()))?;
+    Ok(Etcd::with_credentials(&urls, &node.plan.credentials(node.machine()))?)
+}
+
+/// Adds as many entries as make each member take a snapshot, unless fewer will do.
+pub async fn bring_about(group: &Etcd, will_do: impl Fn() -> Result<bool>) -> Result<()> {
     for _ in 0..=ENTRIES / WRITES_AT_ONCE {
         try_join_all((0..WRITES_AT_ONCE).map(|_| group.write(vec![Write::default()]))).await?;
-        if !is_long(&folder)? {
+        if will_do()? {
             break;
         }
     }

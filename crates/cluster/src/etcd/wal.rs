@@ -21,7 +21,7 @@ use crate::rejoin::{Disk, Position, Remains};
 const FILES_WITH_THE_END: usize = 2;
 
 /// The log's files in a member's folder, oldest first.
-fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
+pub fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let listed = fs::read_dir(folder.join("member/wal"))
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>());
     let mut paths = files::unless_damaged(listed)?;

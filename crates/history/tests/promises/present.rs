@@ -97,7 +97,8 @@ async fn only_the_pages_that_are_damaged_come_from_the_packs() {
     file.write_all_at(b"damage", 300 * 512).unwrap();
 
     assert!((1..20).contains(&read_each(&world, &db, db.history.versions()).await));
-    assert!(server.presents().unwrap().reads() > u64::from(PAGES) - 10);
+    // The memory has up to 64 of them.
+    assert!(server.presents().unwrap().reads() > u64::from(PAGES) - 64 - 10);
 }
 
 #[tokio::test(start_paused = true)]

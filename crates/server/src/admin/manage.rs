@@ -128,6 +128,7 @@ impl Node {
                     grant,
                     step,
                     requester.counting,
+                    &self.upgrade,
                 )
                 .await?;
                 admin::Answer::Described("has taken that step".into())
@@ -268,7 +269,7 @@ impl Node {
             Manage::Log { from, limit } => admin::Answer::Log(log(sight, from, limit).await?).into(),
             Manage::Drop => self.delete(owner).await.map(|()| Answer::Done)?,
             Manage::Discard => {
-                self.discard(requester, owner).await?;
+                self.discard(owner, || requester.unless_expired()).await?;
                 // This frees the name, even if the command is ended before it settles the drop.
                 _ = self.look_up(&listing.name).await;
                 Answer::Done

@@ -1,6 +1,7 @@
 //! The requests about where a database's history is stored: `gc --purge`, `move --cell` and their part of `info`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use pagefold_access::{Access, Grant};
@@ -14,7 +15,7 @@ use crate::access::authorization::{allow, denied};
 use crate::access::sight::Sight;
 use crate::admin::caches::Caches;
 use crate::admin::manage::let_brief_pins_lapse;
-use crate::admin::retirement::delete_late_copies;
+use crate::admin::retirement::{CopyNotes, delete_late_copies};
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipRecord, OwnershipState};
@@ -44,7 +45,7 @@ impl Node {
             Request::Purge(time) | Request::PurgeRelative(time) => {
                 history.times().vouch_for(time);
                 if let Request::Purge(_) = request {
-                    let relatives = self.relatives_of(owner).await?.into_keys().collect();
+                    let relatives = Vec::from_iter(history.purger().relatives().await.map_err(refusal::of)?);
                     if !Box::pin(self.outlast_working_copies(relatives)).await? {
                         delays.push("a `fork` or a `migrate --dry-run` is working in a copy of it; purge again once that has ended".into());
                     }
@@ -75,6 +76,14 @@ impl Node {
             delays.extend(Box::pin(self.see_to_relatives(grant, owner, time, copies)).await?);
         }
         if let Some(copies) = &copies {
+            // Before the search for late copies, which then finds all that have landed.
+            if self.archive.pack_store().may_put_late() && self.archive.pack_store().cell_count() > 1 {
+                let notes = CopyNotes { first: &self.groups.first(), archive: &self.archive };
+                delays.extend(notes.settle(&copies.homes).await?.map(|left| {
+                    let left = pagefold_format::words::duration(Duration::from_secs(left.as_secs() + 1));
+                    format!("`retire-cell` has sent a copy that its store has not answered, and may still carry it out; purge again in {left}")
+                }));
+            }
             let cell_of =
                 |home: &DatabaseId| self.archive.pack_store().cell_of_group(self.groups.number_of(*home));
             let mut cells = BTreeSet::from_iter(copies.homes.iter().map(cell_of));

@@ -59,10 +59,14 @@ impl Node {
     }
 
     /// Drops a database so that it can be brought back.
-    pub async fn discard(&self, requester: &Requester, owner: &Arc<Owner>) -> Result<(), Refusal> {
+    pub async fn discard(
+        &self,
+        owner: &Arc<Owner>,
+        is_in_time: impl FnOnce() -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
         let dropped =
             self.catalog.with_next_date(&owner.ownership().listing, owner.history().drop_now()).await?;
-        requester.unless_expired()?;
+        is_in_time()?;
         self.give_up(owner, OwnershipState::Discarding(dropped)).await
     }
 

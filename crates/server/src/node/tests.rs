@@ -1024,7 +1024,7 @@ async fn is_back_after_a_late_write(name: &str, request: impl Fn(DatabaseId) -> 
         let (id, _) = node.open(&name, None).await.unwrap();
         node.route(id, Vec::new(), true, Access::Admin).await.unwrap();
         sleep(Duration::from_secs(1)).await;
-        node.discard(&node.owner(id).unwrap()).await.unwrap();
+        node.discard(&node.owner(id).unwrap(), || Ok(())).await.unwrap();
         assert_eq!(node.look_up(&name).await.unwrap(), None);
     };
     if name.as_str() == "shop" {
@@ -1062,7 +1062,7 @@ async fn a_paused_recovery_does_not_undo_a_later_drop() {
     Recoveries::of(&node).publish(id).await.unwrap_err();
     Recoveries::of(&node).publish(id).await.unwrap();
     node.route(id, Vec::new(), true, Access::Admin).await.unwrap();
-    node.discard(&node.owner(id).unwrap()).await.unwrap();
+    node.discard(&node.owner(id).unwrap(), || Ok(())).await.unwrap();
     assert_eq!(node.look_up(name).await.unwrap(), None);
     let late = std::mem::take(&mut *commits.kept.lock());
     assert_eq!(commits.store.write(late).await.unwrap(), [false]);
@@ -1086,7 +1086,7 @@ async fn a_drop_at_the_date_of_an_earlier_one_stays_dropped() {
     *stores.date.lock() = Some(now);
     for round in 0..3 {
         node.route(database, Vec::new(), true, Access::Admin).await.unwrap();
-        node.discard(&node.owner(database).unwrap()).await.unwrap();
+        node.discard(&node.owner(database).unwrap(), || Ok(())).await.unwrap();
         assert_eq!(node.look_up(&"shop".parse().unwrap()).await.unwrap(), None, "drop {round} was undone");
         let undo = pagefold_protocol::recovery::Dropped::Undo { database, at: None };
         client.ask(Request::Cluster(Cluster::Dropped(undo))).await.unwrap();
@@ -1113,7 +1113,7 @@ async fn a_creation_that_is_paused_before_its_last_write_makes_no_database_after
     // A database that exists is opened at the first request.
     client.ask(open.request(None)).await.unwrap();
 
-    node.discard(&node.owner(node.look_up(&name).await.unwrap().unwrap()).unwrap()).await.unwrap();
+    node.discard(&node.owner(node.look_up(&name).await.unwrap().unwrap()).unwrap(), || Ok(())).await.unwrap();
     assert_eq!(node.look_up(&name).await.unwrap(), None);
     let late = std::mem::take(&mut *commits.kept.lock());
     assert_eq!(commits.store.write(late).await.unwrap(), [false]);

@@ -113,7 +113,6 @@ impl Owner {
         // With no `..`, so that a new setting does not compile until it is told of.
         let Stored {
             settings: DatabaseSettings { validation, ids },
-            // An application may count on the other tables' ids, and `ids loose` no longer spares those.
             is_loose_only_with_sequences,
             zeroes,
             exact_tables,
@@ -122,7 +121,8 @@ impl Owner {
         } = &*stored;
         Ok(AllSettings {
             validation: *validation,
-            ids: if *is_loose_only_with_sequences { Ids::Exact } else { *ids },
+            ids: *ids,
+            spares_plain_rowids: *is_loose_only_with_sequences,
             exact_tables: match exact_tables {
                 Some(list) => self.exact_tables_at(list, version).await?,
                 None => Default::default(),

@@ -4,6 +4,7 @@
 //! the log of actions. That is copied to another cell, which the operator can then name for the same commit groups.
 //! The pack store itself passes on what comes later, such as the rest of a large commit that was under way.
 
+pub mod copy_notes;
 mod late_copies;
 mod turn;
 
@@ -14,18 +15,19 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::{Access, Grant};
 use pagefold_history::{Archive, Folder};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::storage::Retirement;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED, note_successor};
 use pagefold_store::space::LEFT_BY_COMMITS;
 use pagefold_store::{PackError, PackStore};
 
+pub use self::copy_notes::CopyNotes;
 use self::late_copies::unneeded;
 pub use self::late_copies::{delete_late_copies, keep_deleting_late_copies};
 use self::turn::Turn;
 use crate::access::authorization::denied;
 use crate::commit_store::groups::Groups;
-use crate::commit_store::keys::Key;
+use crate::commit_store::keys::{Key, Upgrade};
 use crate::naming::counts::Counting;
 use crate::provenance::sole_use::has;
 
@@ -39,6 +41,7 @@ pub async fn take_step(
     grant: &Grant,
     step: Retirement,
     counting: Counting,
+    upgrade: &Upgrade,
 ) -> Result<(), Refusal> {
     if !grant.databases.is_everything() || grant.access < Access::Admin {
         return Err(denied("retiring a cell needs an admin's token for all databases, *"));
@@ -58,7 +61,9 @@ pub async fn take_step(
                 "cell {cell} has been retired since this command began; run it again to undo that"
             )));
         }
-        carry_out(archive, groups, step, &turn).await?;
+        let is_noted = archive.pack_store().may_put_late() && upgrade.is_complete(ProtocolVersion::V8);
+        carry_out(archive, groups, step, &turn, is_noted.then_some(CopyNotes { first: &first, archive }))
+            .await?;
         if matches!(step, Retirement::Copy { .. }) {
             finished.set(Some(&(count + 1))).await?;
         }
@@ -67,7 +72,13 @@ pub async fn take_step(
     turn.run(step, work.boxed()).await
 }
 
-async fn carry_out(archive: &Archive, groups: &Groups, step: Retirement, turn: &Turn) -> Result<(), Refusal> {
+async fn carry_out(
+    archive: &Archive,
+    groups: &Groups,
+    step: Retirement,
+    turn: &Turn,
+    notes: Option<CopyNotes<'_>>,
+) -> Result<(), Refusal> {
     let store = archive.pack_store();
     let store_of = |cell: u16| {
         let why = || format!("cell {cell} is not one of several; this cluster has {}", store.cell_count());
@@ -108,7 +119,8 @@ async fn carry_out(archive: &Archive, groups: &Groups, step: Retirement, turn: &
         Retirement::Copy { cell, into } => {
             // The second pass has nothing to do, unless the first has listed a bare mount point for a cell.
             for _ in 0..2 {
-                copy(store, [cell, into].map(Into::into), store_of(cell)?, store_of(into)?, turn).await?;
+                copy(store, [cell, into].map(Into::into), store_of(cell)?, store_of(into)?, turn, notes)
+                    .await?;
             }
             // Once the two are one cell, nobody would look for checkpoints without them.
             Folder::complete_signposts(store, &[cell.into(), into.into()])
@@ -116,7 +128,8 @@ async fn carry_out(archive: &Archive, groups: &Groups, step: Retirement, turn: &
                 .map_err(crate::request::refusal::of)
         }
         Retirement::Reopen(cell) => {
-            reopen(store_of(cell)?, is_of(cell)).await.map_err(later)?;
+            let unanswered = if let Some(notes) = notes { notes.objects().await? } else { Vec::new() };
+            reopen(store_of(cell)?, is_of(cell), unanswered).await.map_err(later)?;
             delete_copies(archive, store_of(cell)?, is_of(cell), None).await.map_err(|error| {
                 Refusal::Unavailable(format!(
                     "cell {cell} takes new data again, but its successor still has copies; run this again once that \
@@ -165,13 +178,20 @@ async fn check_other_retirements(store: &dyn PackStore, cell: usize, into: usize
 
 /// Opens a cell again, which must not need its successor. It first lists what that may have copies of, since no later
 /// delete reaches those.
-async fn reopen(cell: &dyn PackStore, is_its_own: impl Fn(&str) -> bool) -> Result<(), PackError> {
+async fn reopen(
+    cell: &dyn PackStore,
+    is_its_own: impl Fn(&str) -> bool,
+    unanswered: Vec<String>,
+) -> Result<(), PackError> {
     let successor = match cell.get(CLOSED).await {
         Err(PackError::Missing(_)) => return Ok(()),
         text => text?,
     };
     if let Ok(group) = String::from_utf8_lossy(&successor).parse::<u16>() {
-        let names = Vec::from_iter(names_in(cell, is_its_own).await?).join("\n");
+        let mut names = names_in(cell, &is_its_own).await?;
+        // Their originals may have been erased already.
+        names.extend(unanswered.into_iter().filter(|name| is_its_own(name)));
+        let names = Vec::from_iter(names).join("\n");
         cell.put(&format!("{COPIED}/{group}-{:016x}", fastrand::u64(..)), names.into()).await?;
     }
     cell.delete(CLOSED).await?;
@@ -233,6 +253,7 @@ async fn copy(
     from: &dyn PackStore,
     to: &dyn PackStore,
     turn: &Turn,
+    notes: Option<CopyNotes<'_>>,
 ) -> Result<(), Refusal> {
     // A mount can come or go at any time.
     let check_marks = || try_join_all(cells.map(|cell| check_mark(store, cell).boxed()));
@@ -250,12 +271,21 @@ async fn copy(
             "the successor has too little room for the rest, which needs {bytes}"
         )));
     }
-    let copy_one = async |name: String| match from.get(&name).await {
-        Err(PackError::Missing(_)) => Ok(()),
-        content => {
-            to.put(&name, content?).await?;
-            // A delete may have passed through both in between.
-            if has(from, &name).await? { Ok(()) } else { to.delete(&name).await }
+    let copy_one = async |name: String| {
+        let work = async {
+            match from.get(&name).await {
+                Err(PackError::Missing(_)) => Ok(()),
+                content => {
+                    to.put(&name, content?).await?;
+                    // A delete may have passed through both in between.
+                    if has(from, &name).await? { Ok(()) } else { to.delete(&name).await }
+                }
+            }
+        };
+        // The note comes before the read, so a purge that has deleted the original finds it.
+        match notes {
+            Some(notes) => notes.around(&name, work).await,
+            None => work.await,
         }
     };
     // Those that have begun are waited for, so that none arrives after the turn has ended.

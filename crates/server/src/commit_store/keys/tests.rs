@@ -41,6 +41,7 @@ fn records_keep_their_bytes() {
     check_tagged::<Marker>(V3, "release");
     check_tagged::<OwnershipRecord>(V3, "deed");
     check_tagged::<(String, Timestamp)>(V3, "backup");
+    check_tagged::<crate::admin::retirement::copy_notes::Note>(ProtocolVersion::V8, "copy-note");
     check_tagged::<Tally>(V3, "tally");
     check_tagged::<pagefold_protocol::audit::Action>(V3, "action");
     check_tagged::<crate::ownership::Letter>(ProtocolVersion::V5, "letter");
