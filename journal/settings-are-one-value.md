@@ -20,8 +20,8 @@ with no `..`. So a new setting fails to compile in each of them in turn. A store
 The request names a version, and the owner follows the list of exact tables to that. The stored list can be a second behind a rename, and a copy by its old name would have been loose. If the list can't be followed,
 as to a version before its own schema, the copy gets `ids exact` and the command says so.
 
-The copy sets its settings while it has the new database's lock, and has found it empty. Without that, two commands with different templates could leave one's pages under the other's settings.
-`idle-lock` is set last, or it would end that very transaction.
+Two commands with different templates must not leave one's pages under the other's settings. So each sets its settings only while it has the new database's lock and has found it empty, and the one whose commit wins looks once more.
+The first build kept the lock until its commit. A holder may exceed `--max-database-size`, so the copy did too, which an independent tester's script showed in its set-up.
 
 ## Cost
 

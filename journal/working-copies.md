@@ -46,3 +46,8 @@ A cancel adds the noted names to its list, since their originals may have been e
 
 The filler is a write whose guard fails, so it reaches the log and not the store. A busy group never needs it. A quiet one writes up to 384 MB a day on each member.
 An earlier store that a member keeps may have the only copy of a commit, so it stays, and `status` and the purge name it.
+
+## Relatives that share no pack
+
+A follower, and a recovery in several runs, may give each database of a family its own copy of the packs. The purge looked for those only in a follower, and only among descendants. It now
+[looks after a recovery too, and for any common ancestor](bugs/purge-misses-parted-relatives.md).

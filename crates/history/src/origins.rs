@@ -3,11 +3,12 @@
 //! A fork has its parent's versions up to the one that it was made from, and so on back. The history only records which
 //! versions came from which database. The server decides who may read them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use pagefold_format::{Timestamp, Version};
+use pagefold_format::{DatabaseId, Timestamp, Version};
 use pagefold_store::CommitStore;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,37 @@ impl History {
     /// The databases that this one descends from by forks, oldest first.
     pub fn origins(&self) -> &[Origin] {
         &self.origins.list
+    }
+
+    /// The homes of the copies that another database has of a past which it shares with this one, by their names alone. A
+    /// follower or a recovery may give each of a family its own packs. Only an ancestor that `matters` makes two relatives.
+    pub async fn homes_of_shared_past(
+        &self,
+        own_name: &str,
+        (other, their_name): (DatabaseId, &str),
+        matters: impl Fn(&str) -> bool,
+    ) -> Result<Vec<DatabaseId>, Error> {
+        let theirs = match Manifest::get(&*(self.archive.placement)(other), &Keys::of(other)).await {
+            Ok(Some(theirs)) => theirs,
+            // One that can't be opened is copied afresh.
+            Ok(None) | Err(Error::Damaged(_)) => return Ok(Vec::new()),
+            Err(error) => return Err(error),
+        };
+        // Each name in a line of descent, with the last version that came from there.
+        let line = |origins: &[Origin], name: &str| {
+            let named = origins.iter().filter_map(|it| Some((it.name.clone()?, it.last)));
+            Vec::from_iter(named.chain([(name.to_owned(), Version(u64::MAX))]))
+        };
+        let (own_line, their_line) =
+            (line(self.origins(), own_name), line(&theirs.extras.origins, their_name));
+        let common = own_line.iter().filter(|(name, _)| matters(name)).flat_map(|(name, own)| {
+            their_line.iter().filter(move |(it, _)| it == name).map(|(_, last)| *last.min(own))
+        });
+        // An origin that has no name may be this database. Two that have only their own name in common are strangers.
+        let nameless = theirs.extras.origins.iter().filter(|it| it.name.is_none()).map(|it| it.last);
+        let shared = common.filter(|last| last.0 < u64::MAX).chain(nameless).max();
+        let copies = theirs.layers.iter().filter(|it| it.id.is_copy() && Some(it.first) <= shared);
+        Ok(Vec::from_iter(BTreeSet::from_iter(copies.map(|it| it.id.home))))
     }
 
     /// Has a manifest keep what [`find`] has worked out, since merges and recoveries remove the signs that it goes by.

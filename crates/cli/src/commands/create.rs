@@ -2,11 +2,11 @@ use std::fs::File;
 use std::io::Write;
 
 use anyhow::{Context, bail, ensure};
-use pagefold_client::{Admin, AllSettings, At, Client, Connection, Name, Purpose, Target};
+use pagefold_client::{Admin, At, Client, Connection, Name, Purpose, Target};
 use pagefold_format::{DatabaseId, Label, Version};
 
 use super::{export, import, migrate};
-use crate::options::{When, admin, busy_handler};
+use crate::options::{When, admin};
 use crate::output::{self, Format};
 use crate::scrub::scrub;
 use crate::source::{Scratch, Source};
@@ -80,17 +80,15 @@ fn copy(admin: &Admin, name: &Name, template: &Name, at: At) -> anyhow::Result<V
     let target = Target { name: name.to_string(), at: At::Latest, create: false, read_only: false };
     let mut db = Connection::open(Client::from_env()?, target)?;
     db.set_note(Some(Label::truncated("pagefold create")));
-    // Under the lock, so that the settings and the pages are of one template, however many commands try the name.
+    let give_settings = || admin.copy_settings(name.as_str(), &settings).context(LACKS_SETTINGS);
+    // Under the lock, so that a command which has lost the name changes nothing after the winner's commit.
     import::begin_if_empty(&mut db, name, Purpose::Exclusive { is_asked_for: true })?;
-    let give = |settings: &AllSettings| admin.copy_settings(name.as_str(), settings).context(LACKS_SETTINGS);
-    // That one would end this very transaction.
-    give(&AllSettings { idle_lock: None, ..settings.clone() })?;
-    let progress = output::progress("copying", source.shape.file_size());
-    import::write_pages(&source, &mut db, &admin, name, &progress)?;
-    if settings.idle_lock.is_some() {
-        give(&settings)?;
-    }
-    db.commit(&mut busy_handler())?;
+    give_settings()?;
+    db.end();
+    // Without it, since its holder may exceed the limit on size.
+    import::fill(&source, &mut db, &admin, name, &output::progress("copying", source.shape.file_size()))?;
+    // Such a command may have changed them before that.
+    give_settings()?;
     if !settings.exact_tables.missing.is_empty() {
         output::warn(&[format!(
             "every table of {name} has exact ids, since it is not known which in that version is {}; run `pagefold set {name} ids loose --exact TABLE,TABLE`",

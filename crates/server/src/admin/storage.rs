@@ -118,7 +118,7 @@ impl Node {
     ) -> Result<Vec<String>, Refusal> {
         let (history, mut delays) = (owner.history(), Vec::new());
         let (own_homes, mut out_of_reach) = (self.homes_in_scope(grant, history, &copies.homes).await?, 0);
-        for (id, mut homes) in self.relatives_of(owner).await? {
+        for (id, mut homes) in self.relatives_of(grant, owner).await? {
             let Some(ownership) = OwnershipRecord::of(&self.groups, id).await? else {
                 copies.other_forks += 1;
                 continue;
@@ -157,22 +157,31 @@ impl Node {
         Ok(delays)
     }
 
-    /// Each with the homes of any copies that it has of this database's packs.
-    async fn relatives_of(&self, owner: &Owner) -> Result<BTreeMap<DatabaseId, Vec<DatabaseId>>, Refusal> {
+    /// Each with the homes of any copies that it has of this database's past.
+    async fn relatives_of(
+        &self,
+        grant: &Grant,
+        owner: &Owner,
+    ) -> Result<BTreeMap<DatabaseId, Vec<DatabaseId>>, Refusal> {
         let (history, own) = (owner.history(), &owner.ownership().listing);
         let sharing = history.purger().relatives().await.map_err(refusal::of)?;
         let mut relatives = BTreeMap::from_iter(sharing.into_iter().map(|id| (id, Vec::new())));
-        let mut next = history.purger().was_mirrored().then(DatabaseId::default);
+        let may_have_been_parted = history.purger().was_mirrored() || history.last_recovered().is_some();
+        let mut next = may_have_been_parted.then(DatabaseId::default);
         while next.is_some() {
             let databases;
             (databases, next) = Recoveries::of(self).inventory(next).await?;
-            let others = Vec::from_iter(databases.iter().map(|(it, _)| it.id).filter(|id| *id != own.id));
+            let others = Vec::from_iter(databases.iter().map(|(it, _)| it).filter(|it| it.id != own.id));
             for some in others.chunks(MANIFESTS_AT_ONCE) {
-                let homes = try_join_all(
-                    some.iter().map(|id| history.purger().homes_of_copies(*id, own.name.as_str())),
-                );
+                // What another scope wrote, such as a template, is for that one to erase.
+                let homes = try_join_all(some.iter().map(|it| {
+                    let (other, matters) =
+                        ((it.id, it.name.as_str()), |name: &str| grant.databases.covers(name));
+                    history.homes_of_shared_past(own.name.as_str(), other, matters)
+                }));
                 let homes = homes.await.map_err(refusal::of)?;
-                relatives.extend(some.iter().copied().zip(homes).filter(|(_, homes)| !homes.is_empty()));
+                relatives
+                    .extend(some.iter().map(|it| it.id).zip(homes).filter(|(_, homes)| !homes.is_empty()));
             }
         }
         Ok(relatives)

@@ -185,13 +185,11 @@ pub fn copy(
     let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
     let mut db = Connection::open(client.clone(), target)?;
     db.set_note(note);
-    begin_if_empty(&mut db, name, Purpose::Bulk)?;
-    write_pages(source, &mut db, &Admin::new(client), name, progress)?;
-    db.commit(&mut busy_handler())?;
+    fill(source, &mut db, &Admin::new(client), name, progress)?;
     Ok(db.version())
 }
 
-/// Begins the transaction that fills a database.
+/// Begins a transaction, and fails unless the database is empty.
 pub fn begin_if_empty(db: &mut Connection, name: &Name, purpose: Purpose) -> anyhow::Result<()> {
     db.begin(purpose, &mut busy_handler())?;
     // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
@@ -200,8 +198,8 @@ pub fn begin_if_empty(db: &mut Connection, name: &Name, purpose: Purpose) -> any
     Ok(())
 }
 
-/// Writes a whole file in that transaction.
-pub fn write_pages(
+/// Commits a whole file to an empty database.
+pub fn fill(
     source: &Source,
     db: &mut Connection,
     admin: &Admin,
@@ -209,6 +207,7 @@ pub fn write_pages(
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
     let (file, mut page) = (source.open()?, vec![0; source.shape.page_size.bytes()]);
+    begin_if_empty(db, name, Purpose::Bulk)?;
     db.begin_write()?;
     db.write_as_copy(admin, name.as_str())?;
     for offset in (0..source.shape.file_size()).step_by(page.len()) {
@@ -219,5 +218,6 @@ pub fn write_pages(
         db.write(&page, offset)?;
         progress.set_position(offset);
     }
-    source.ensure_unchanged()
+    source.ensure_unchanged()?;
+    Ok(db.commit(&mut busy_handler())?)
 }

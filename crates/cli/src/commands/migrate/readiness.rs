@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::anyhow;
 use pagefold_client::{Action, Admin, LogPart, Name, Outcome};
-use pagefold_format::{Timestamp, Version};
+use pagefold_format::Timestamp;
 
 use super::folder::{self, Step};
 use super::ledger::Ledger;
@@ -123,7 +123,8 @@ pub fn unfinished_among(admin: &Admin, names: &[Name]) -> anyhow::Result<HashSet
     let mut empty = BTreeMap::new();
     for info in survey::collect(names, |name| admin.info(name.as_str())) {
         match info {
-            Ok(info) if info.head.version == Version(0) => {
+            // A recovery adds a version that changes nothing.
+            Ok(info) if info.head.shape.page_count == 0 => {
                 _ = empty.insert(info.listing.name, info.listing.created)
             }
             Ok(_) | Err(pagefold_client::Error::NotFound(_)) => {}

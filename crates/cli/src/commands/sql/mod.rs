@@ -133,7 +133,7 @@ fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<Done> {
     let note =
         Label::truncated(&format!("pagefold sql {}", args.file.file_name().unwrap_or_default().display()));
     let mut db = open(&library, name, &note)?;
-    ensure!(args.pattern.name().is_some() || version(&db)? != "0", UNWRITTEN);
+    ensure!(args.pattern.name().is_some() || db.text("PRAGMA page_count")? != "0", UNWRITTEN);
     let run = |db: &mut Connection| args.engine.run(db, script, false);
     let rows = if args.no_transaction {
         process::announce_saving()?;
