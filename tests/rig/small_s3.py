@@ -1,7 +1,8 @@
-"""A pack store that can be paused, since it is a process: `small_s3.py PORT`. It keeps its objects in memory."""
+"""A pack store that can be paused, since it is a process: `small_s3.py PORT [SECONDS_FOR_A_READ]`. Its objects are in memory."""
 
 import http.server
 import sys
+import time
 import urllib.parse
 
 objects = {}
@@ -50,6 +51,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
             return self.reply(404, b"<Error><Code>NoSuchKey</Code></Error>")
         if not self.headers["Range"]:
             return self.reply(200, body)
+        time.sleep(float(sys.argv[2]) if len(sys.argv) > 2 else 0)
         first, last = map(int, self.headers["Range"][len("bytes=") :].split("-"))
         self.reply(206, body[first : last + 1], Content_Range=f"bytes {first}-{last}/{len(body)}")
 

@@ -36,6 +36,9 @@ const LEEWAY: Duration = Duration::from_secs(4);
 /// Or once the log has this share of its room. Commits slow down only later.
 const FULLEST_LOG: f64 = 0.25;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// The owner's disk may hang. It gets this long to copy a job's layer, and as long again for each [`COPY_BYTES`].
+const TO_COPY: Duration = Duration::from_millis(250);
+const COPY_BYTES: u64 = 16 << 20;
 /// A fold of more is no job, since their digests would hold up the trunk.
 const MOST_COMMITS: usize = 100_000;
 /// A relay's jobs no longer give way to its requests once the memtable is this many times as large as is folded. That is
@@ -216,9 +219,12 @@ impl<'a> Delegator<'a> {
         history.layer_refs.note_finished(&layer);
         // As if it had been written here. Without the copies, the first reads of it are only slower.
         if history.archive.options.disk.as_ref().is_some_and(|disk| layer.bytes <= disk.capacity() / 2) {
-            for pack in layer.packs() {
-                _ = history.archive.packs.copy_to_disk(id.pack_name(pack)).await;
-            }
+            let copy = async {
+                for pack in layer.packs() {
+                    _ = history.archive.packs.copy_to_disk(id.pack_name(pack)).await;
+                }
+            };
+            _ = timeout(TO_COPY.mul_f64(1.0 + layer.bytes as f64 / COPY_BYTES as f64), copy).await;
         }
         Some((layer, rest))
     }

@@ -183,8 +183,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
             }
         }
         // Only now, so that the store works on the next write meanwhile.
-        let settled = durable.into_iter().flatten().flat_map(|batch| batch.settle(Fate::Durable));
-        acknowledge(settled.collect(), &shared);
+        settle(durable.into_iter().flatten().map(|batch| (batch, Fate::Durable)), &shared);
         carried.back().filter(|_| has_launched).into_iter().flatten().for_each(Batch::prepare);
     }
 }
@@ -293,18 +292,17 @@ async fn land(
     outcome: Result<Vec<bool>, StoreError>,
     shared: &Handle,
 ) {
-    let (mut acknowledgements, mut unsettled) = (Vec::new(), Vec::new());
+    let (mut durable, mut unsettled) = (Vec::new(), Vec::new());
     for (index, batch) in batches.into_iter().enumerate() {
         match &outcome {
-            Ok(held) if held[index] => acknowledgements.extend(batch.settle(Fate::Durable)),
+            Ok(held) if held[index] => durable.push((batch, Fate::Durable)),
             _ => unsettled.push(batch),
         }
     }
-    acknowledge(acknowledgements, shared);
+    settle(durable, shared);
     if !unsettled.is_empty() {
         let fates = insist(store, &unsettled, matches!(outcome, Err(StoreError::Unknown(_)))).await;
-        let settled = unsettled.into_iter().zip(fates).flat_map(|(batch, fate)| batch.settle(fate));
-        acknowledge(settled.collect(), shared);
+        settle(unsettled.into_iter().zip(fates), shared);
     }
 }
 
@@ -332,7 +330,10 @@ async fn insist(store: &dyn CommitStore, batches: &[Batch], mut in_doubt: bool) 
     }
 }
 
-fn acknowledge(acknowledgements: Vec<Acknowledgement>, shared: &Handle) {
+fn settle(batches: impl IntoIterator<Item = (Batch, Fate)>, shared: &Handle) {
+    // The requests that this wakes must not run on the log's thread, where one that waits for a disk would stop all commits.
+    let _shared = shared.enter();
+    let acknowledgements = Vec::from_iter(batches.into_iter().flat_map(|(batch, fate)| batch.settle(fate)));
     if acknowledgements.len() >= MANY {
         return Acknowledgement::post_all(acknowledgements);
     }
