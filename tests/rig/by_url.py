@@ -13,8 +13,8 @@ from .script import TMP, give_up, give_up_if_a_thread_fails, succeeded
 give_up_if_a_thread_fails()
 
 
-def serve(folder, address="127.0.0.1:0", *more):
-    return start("serve", "--data", f"{TMP}/{folder}", "--listen", address, *more)
+def serve(folder, address="127.0.0.1:0", *more, **env):
+    return start("serve", "--data", f"{TMP}/{folder}", "--listen", address, *more, env=dict(os.environ, **env))
 
 
 def pf(url, *words):

@@ -326,7 +326,7 @@ impl Archive {
         ];
         if fence.is_none() {
             let anchor = (self.options.may_prove)().then(|| Anchor::due(ORIGIN));
-            let manifest = Manifest { anchor, ..Manifest::new(self.trusted_clock.date()) };
+            let manifest = Manifest { anchor, ..Manifest::begun(&self.trusted_clock) };
             ops.push(Op::Put(keys.manifest.clone(), manifest.encode()));
         }
         let guards = vec![Guard { key: keys.fence.clone(), value: fence }];

@@ -11,6 +11,8 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::lived::Runtime;
+
 /// A machine's two clocks.
 pub trait Clock: Send + Sync + 'static {
     /// The date and time. It may be wrong, and may jump either way.
@@ -154,6 +156,8 @@ pub struct TrustedClock {
     /// Tells this from other trusted clocks.
     run: u64,
     evidence: Mutex<Evidence>,
+    /// The cluster's, and the steady clock then.
+    runtime: Mutex<Option<(Runtime, Duration)>>,
     /// Whether another machine has given evidence.
     is_seconded: AtomicBool,
     last_reading: Mutex<Option<Reading>>,
@@ -162,8 +166,6 @@ pub struct TrustedClock {
 #[derive(Clone, Copy, Default)]
 struct Evidence {
     certain: Option<Count>,
-    /// Whether that has been taken back for a hold.
-    has_gone_back: bool,
     /// The furthest that it was before a date took it back.
     given_up: Option<Count>,
     /// What another clock has shown, even if this one's is not there yet.
@@ -190,6 +192,7 @@ impl TrustedClock {
             started,
             run: fastrand::u64(..),
             evidence: Mutex::default(),
+            runtime: Mutex::default(),
             is_seconded: false.into(),
             last_reading: None.into(),
         }
@@ -422,15 +425,17 @@ impl TrustedClock {
         !self.is_seconded.load(Relaxed)
     }
 
-    /// Goes back to a time, if it is past it.
-    pub(crate) fn go_back_to(&self, time: Timestamp) {
-        self.evidence.lock().has_gone_back = true;
-        self.set(time.min(self.now().unwrap_or_else(|| self.clock.wall())));
+    /// For how long the cluster has run, once every server goes by that.
+    pub fn runtime(&self) -> Option<Runtime> {
+        self.runtime.lock().map(|(runtime, at)| runtime.plus(self.clock.steady().saturating_sub(at)))
     }
 
-    /// Whether it has, so that what was stored of its count before is too far on.
-    pub fn has_gone_back(&self) -> bool {
-        self.evidence.lock().has_gone_back
+    /// Takes another server's count of that, if it is further.
+    pub fn catch_up_runtime(&self, stored: Runtime) {
+        let (mut own, now) = (self.runtime.lock(), self.clock.steady());
+        if own.is_none_or(|(runtime, at)| runtime.plus(now.saturating_sub(at)) < stored) {
+            *own = Some((stored, now));
+        }
     }
 
     /// Takes a count that is far ahead of the date back for good. It may have begun on a wrong date, and would leap with

@@ -1,4 +1,6 @@
-//! The part of a manifest that can grow. It is stored as JSON, so a field with a default can be added at any time.
+//! The part of a manifest that can grow. It is stored as JSON, so a field with a default can be added.
+//!
+//! No copy may lose a field unawares. So each kind of copy names them all, and a program refuses one that it does not know.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,9 +9,10 @@ use pagefold_format::{DatabaseId, Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
 use crate::cells::OtherCells;
-use crate::clock::after;
+use crate::clock::{TOLERANCE, after};
 use crate::handover::HandoverNote;
 use crate::leaps::Leaps;
+use crate::lived::{Lived, Runtime};
 use crate::misdating::Misdated;
 use crate::steps::Steps;
 use crate::witness::Disputes;
@@ -70,6 +73,41 @@ pub(crate) struct Extras {
     /// After a recovery that has kept a longer window for the sake of older history.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_window: Option<NextWindow>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lived: Option<Lived>,
+    /// The cluster's runtime at the drop, or later.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dropped_at: Option<Runtime>,
+}
+
+/// The fields that a program of protocol version 7 keeps.
+const FIELDS_OF_VERSION_7: &str = "settings hold dropped ancestors gaps watermarks_from forked_from_recovered origins damaged \
+    lent lock_generation lapses handover backdated misdated leaps steps disputes reached cells mirror next_window";
+
+/// What a manifest is copied for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CopyKind {
+    /// The same database, for the pack store or a backup.
+    Checkpoint,
+    /// The same database under a new id, perhaps in another cluster.
+    Recovery,
+    /// Its copy in another region, from a version on.
+    Mirror(Version),
+    /// A database of its own, from a version on.
+    Fork(Version),
+}
+
+/// See [`Extras::rules`].
+pub(crate) struct Rules<'a> {
+    pub settings: &'a Settings,
+    pub hold: Option<Timestamp>,
+    pub misdated: &'a [Misdated],
+    pub steps: Option<&'a Steps>,
+    pub disputes: &'a Disputes,
+}
+
+pub(crate) fn unknown_field(which: &str) -> Error {
+    Error::Invalid(format!("a manifest has a field ({which}) that this release does not know: upgrade it"))
 }
 
 /// Says that some commits may be younger than collection would take them to be, so that they are kept for longer.
@@ -157,6 +195,14 @@ pub struct Dropped {
 }
 
 impl Dropped {
+    /// The same for a cluster whose tally says `now` while the database's count says `counted`. It has up to `longest` left.
+    pub(crate) fn by_tally(self, counted: Timestamp, now: Timestamp, longest: Duration) -> Self {
+        let left = |until: Timestamp| Duration::from_micros(until.0.saturating_sub(counted.0)).min(longest);
+        let moved =
+            self.until.filter(|_| now > after(counted, TOLERANCE)).map(|until| after(now, left(until)));
+        Self { until: self.until.max(moved), ..self }
+    }
+
     /// A drop at this time, which can be undone for the length of a window.
     pub fn for_window(at: Timestamp, window: Duration) -> Self {
         Self { at, until: Some(after(at, window)) }
@@ -202,24 +248,93 @@ impl Gap {
 }
 
 impl Extras {
-    /// What a fork at `version` starts with.
-    pub fn for_fork(&self, version: Version) -> Self {
-        let gaps = self.gaps.iter().copied().filter(|gap| gap.resumes <= version).collect();
-        let forked_from_recovered = self.last_recovered().map(|last| last.min(version));
-        let (settings, damaged) = (self.settings.clone(), self.damaged.clone());
-        let (origins, backdated, misdated) = (self.origins.clone(), self.backdated, self.misdated.clone());
-        Self {
-            settings,
-            gaps,
-            forked_from_recovered,
-            origins,
-            damaged,
-            backdated,
-            misdated,
-            disputes: self.disputes.clone(),
-            cells: self.cells.clone(),
-            ..Self::default()
+    pub fn decode(json: &str) -> Result<Self, Error> {
+        let (mut unknown, mut reader) = (None, serde_json::Deserializer::from_str(json));
+        let extras = serde_ignored::deserialize(&mut reader, |field| unknown = Some(field.to_string()));
+        let extras = extras.and_then(|it| reader.end().map(|()| it));
+        let extras = extras.map_err(|_| Error::Damaged("a manifest is unreadable".into()))?;
+        unknown.map_or(Ok(extras), |field| Err(unknown_field(&field)))
+    }
+
+    pub fn are_of_version_7(&self) -> bool {
+        let fields = serde_json::to_value(self).expect("our own types can be encoded");
+        let mut names = fields.as_object().into_iter().flat_map(|it| it.keys());
+        names.all(|name| FIELDS_OF_VERSION_7.split(' ').any(|it| it == name))
+    }
+
+    /// What a copy starts with.
+    pub fn copied(&self, kind: CopyKind) -> Self {
+        fn kept<T: Clone + Default>(field: &T, is_kept: bool) -> T {
+            if is_kept { field.clone() } else { T::default() }
         }
+        let start = match kind {
+            CopyKind::Checkpoint | CopyKind::Recovery => None,
+            CopyKind::Mirror(version) | CopyKind::Fork(version) => Some(version),
+        };
+        let (is_same, is_fork) = (start.is_none(), matches!(kind, CopyKind::Fork(_)));
+        Self {
+            settings: self.settings.clone(),
+            hold: kept(&self.hold, !is_fork),
+            dropped: kept(&self.dropped, !is_fork),
+            ancestors: kept(&self.ancestors, is_same),
+            gaps: self.gaps.iter().copied().filter(|gap| start.is_none_or(|it| gap.resumes <= it)).collect(),
+            watermarks_from: kept(&self.watermarks_from, is_same),
+            forked_from_recovered: start.map_or(self.forked_from_recovered, |start| {
+                self.last_recovered().map(|last| last.min(start))
+            }),
+            origins: self.origins.clone(),
+            damaged: self.damaged.clone(),
+            lent: kept(&self.lent, is_same),
+            lock_generation: kept(&self.lock_generation, is_same),
+            lapses: kept(&self.lapses, is_same),
+            handover: kept(&self.handover, is_same),
+            backdated: self.backdated,
+            misdated: self.misdated.clone(),
+            leaps: kept(&self.leaps, is_same),
+            steps: kept(&self.steps, is_same),
+            disputes: self.disputes.clone(),
+            reached: kept(&self.reached, is_same),
+            cells: kept(&self.cells, is_fork || kind == CopyKind::Checkpoint),
+            mirror: kept(&self.mirror, kind == CopyKind::Checkpoint),
+            next_window: kept(&self.next_window, is_same),
+            // These go by the runtime of one cluster.
+            lived: None,
+            dropped_at: None,
+        }
+    }
+
+    /// What a copy that exists already takes from its original.
+    pub fn rules(&self) -> Rules<'_> {
+        let Self {
+            settings,
+            hold,
+            misdated,
+            steps,
+            disputes,
+            // These reach it in other ways: with the drop, the loans, the window and the count.
+            dropped: _,
+            lent: _,
+            next_window: _,
+            backdated: _,
+            lived: _,
+            // These are of commits and layers, which it has or lacks.
+            ancestors: _,
+            gaps: _,
+            forked_from_recovered: _,
+            origins: _,
+            damaged: _,
+            // These are of the original's owners and its cluster.
+            watermarks_from: _,
+            lock_generation: _,
+            lapses: _,
+            handover: _,
+            leaps: _,
+            reached: _,
+            cells: _,
+            mirror: _,
+            dropped_at: _,
+        } = self;
+        Rules { settings, hold: *hold, misdated, steps: steps.as_ref(), disputes }
     }
 
     /// Whatever a checkpoint says, the server that adopts it adds a gap after its last version.

@@ -3,6 +3,7 @@
 use pagefold_format::{DatabaseId, Epoch, Version};
 use pagefold_store::{Guard, Op, Write};
 
+use crate::extras::CopyKind;
 use crate::keys::{self, Fence, Keys};
 use crate::manifest::Manifest;
 use crate::{Commit, Error, History};
@@ -50,14 +51,13 @@ impl History {
         let mut manifest = Manifest {
             folded: commit,
             anchor,
-            believed: self.times().believed(),
             pinned: Default::default(),
             ..Manifest::clone(&self.manifest())
         };
         manifest.clip_layers(&commit);
-        manifest.extras = manifest.extras.for_fork(version);
+        manifest.extras = manifest.extras.copied(CopyKind::Fork(version));
         manifest.extras.origins = self.origins_for_fork(&commit);
-        self.times().save_backdating(&mut manifest);
+        self.times().save_count(&mut manifest);
         self.times().save_steps(&mut manifest);
         change(&mut manifest);
         let mut ops = manifest.borrow_layers(child);

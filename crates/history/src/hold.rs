@@ -1,5 +1,7 @@
 //! Holds, which keep a whole history until a date, and drops that can be undone.
 
+use std::time::Duration;
+
 use pagefold_format::{DatabaseId, Timestamp, words};
 use pagefold_store::{Op, Write};
 
@@ -60,6 +62,20 @@ impl History {
         )
     }
 
+    /// The same for a mirror, whose original was dropped at one time and until another. A hold keeps it for as long, and so does a
+    /// whole window from now if the original's has passed.
+    pub fn drop_as_copy(&self, dates: Option<(Timestamp, Timestamp)>) -> Dropped {
+        let (own, counted) = (self.drop_now(), self.times().believed().time());
+        let by_tally = |until, longest| {
+            Dropped { until, ..own }
+                .by_tally(counted, self.archive.trusted_clock().now().unwrap_or_default(), longest)
+                .until
+        };
+        let given = dates.filter(|(at, until)| until > at).map(|(_, until)| until);
+        let until = by_tally(given, self.retention()).or(own.until).max(by_tally(self.hold(), Duration::MAX));
+        Dropped { at: dates.map_or(own.at, |(at, _)| at), until }
+    }
+
     /// Records that the database is dropped, or is not, in the pack store too, along with all of its commits.
     pub async fn set_dropped(&self, dropped: Option<Dropped>) -> Result<(), Error> {
         self.fold().await?;
@@ -72,6 +88,7 @@ impl History {
         self.times().spend(closed);
         self.publish(|manifest| {
             manifest.extras.dropped = dropped;
+            manifest.extras.dropped_at = dropped.and(self.archive.trusted_clock().runtime());
             manifest.closed_time = manifest.closed_time.max(closed);
         })
         .await?;
@@ -93,10 +110,35 @@ impl Archive {
             Err(Error::Damaged(_)) => None,
             manifest => manifest?,
         };
+        let counted = manifest.as_ref().map(|it| it.count(self.trusted_clock()));
         let manifest = manifest.unwrap_or(Manifest::new(now));
         let found = self.own_folder(id).await?.read(self.pack_store()).await?;
         let until = found.checkpoints.iter().map(Checkpoint::hold).fold(manifest.extras.hold, Option::max);
-        self.unless_held(until).map(|()| self.drop_at(now, &manifest))
+        self.unless_held(until)?;
+        // The tally alone may be another cluster's than the hold was placed in.
+        let counted = found.checkpoints.iter().map(Checkpoint::believed).chain(counted).max();
+        until
+            .filter(|until| Some(*until) > counted)
+            .map_or(Ok(self.drop_at(now, &manifest)), |until| Err(held(until)))
+    }
+
+    /// Whether a drop's time is up, by the date and by the time for which the cluster has run since. Unlike the tally, that does
+    /// not lack the outages from before the drop.
+    pub async fn has_outlived(&self, id: DatabaseId, dropped: Dropped) -> Result<bool, Error> {
+        let clock = self.trusted_clock();
+        let Some((until, now)) = dropped.until.filter(|it| *it <= clock.earliest()).zip(clock.runtime())
+        else {
+            return Ok(false);
+        };
+        let manifest = match Manifest::get(&*(self.placement)(id), &Keys::of(id)).await {
+            Err(Error::Damaged(_)) => None,
+            manifest => manifest?
+                .filter(|it| it.extras.dropped == Some(dropped) && it.extras.hold <= Some(it.count(clock))),
+        };
+        let length = Duration::from_micros(until.0.saturating_sub(dropped.at.0));
+        Ok(manifest.is_some_and(|it| {
+            it.extras.dropped_at.is_some_and(|at| now.since(at) >= length.max(it.retention))
+        }))
     }
 
     /// Whether the commit store has gone back to a drop, after which the pack store has heard more of the database.
@@ -144,6 +186,7 @@ impl Archive {
             _ => return Ok(()),
         };
         (manifest.sequence, manifest.extras.dropped) = (manifest.sequence + 1, Some(dropped));
+        manifest.extras.dropped_at = self.trusted_clock().runtime();
         let ops = vec![Op::Put(keys.manifest.clone(), manifest.encode())];
         if !keys::write(&*store, Write { guards: vec![keys.owned_in(epoch)], ops }).await? {
             return Err(Error::Deposed);

@@ -11,15 +11,16 @@ use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 
-use crate::extras::Extras;
+use crate::extras::{Extras, unknown_field};
 use crate::keys::{self, Fence, Keys};
 use crate::layer::{Cut, Kind, Layer, LayerId, Shares};
 use crate::layer_refs::LayerRef;
+use crate::lived::Lived;
 use crate::pinned::Pinned;
 use crate::proof::Anchor;
 use crate::reread::Keeper;
 use crate::time::Believed;
-use crate::{Commit, Error, History};
+use crate::{Commit, Error, History, TrustedClock};
 
 const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 
@@ -27,6 +28,8 @@ const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 const WITH_EXTRAS: u8 = 2;
 /// The same for one whose layers a server of protocol version 4 would misread.
 const RESHAPED: u8 = 4;
+/// The same for one with extras that a program of protocol version 7 would drop. Later ones refuse what they do not know.
+const AFTER_VERSION_7: u8 = 5;
 
 /// What follows the extras, unless it is empty.
 #[derive(Default, Serialize, Deserialize)]
@@ -82,6 +85,20 @@ impl Manifest {
         }
     }
 
+    /// That of a database which is created now.
+    pub fn begun(clock: &TrustedClock) -> Self {
+        let mut manifest = Self::new(clock.date());
+        manifest.extras.lived = clock.runtime().map(|at| Lived { time: manifest.believed.time(), at });
+        manifest
+    }
+
+    /// Its count, as of now.
+    pub fn count(&self, clock: &TrustedClock) -> Timestamp {
+        let mut believed = self.believed;
+        believed.advance(self.extras.lived.clone().as_mut(), clock, Timestamp(0), self.retention);
+        believed.time()
+    }
+
     pub fn encode(&self) -> Bytes {
         let fields = keys::encode_extended(self, self.anchor.as_ref());
         let layers = self
@@ -98,7 +115,11 @@ impl Manifest {
             return fields;
         }
         let extras = serde_json::to_string(&self.extras).expect("our own types can be encoded");
-        let format = if self.is_reshaped() { RESHAPED } else { WITH_EXTRAS };
+        let format = match (self.extras.are_of_version_7(), self.is_reshaped()) {
+            (false, _) => AFTER_VERSION_7,
+            (true, true) => RESHAPED,
+            (true, false) => WITH_EXTRAS,
+        };
         let bytes = match details {
             Some(details) => postcard::to_extend(&(fields, extras, details), vec![format]),
             None => postcard::to_extend(&(fields, extras), vec![format]),
@@ -108,17 +129,19 @@ impl Manifest {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
         let fields = |bytes| keys::decode_extended(bytes).map(|(fields, anchor)| Self { anchor, ..fields });
-        let [WITH_EXTRAS | RESHAPED, parts @ ..] = bytes else { return fields(bytes) };
+        let [WITH_EXTRAS | RESHAPED | AFTER_VERSION_7, parts @ ..] = bytes else { return fields(bytes) };
         let damaged = || Error::Damaged("a manifest is unreadable".into());
         let ((rest, extras), details): ((&[u8], &str), _) =
             postcard::take_from_bytes(parts).map_err(|_| damaged())?;
         let Details { layers, pinned } = if details.is_empty() {
             Details::default()
         } else {
-            postcard::from_bytes(details).map_err(|_| damaged())?
+            match postcard::take_from_bytes(details).map_err(|_| damaged())? {
+                (details, []) => details,
+                _ => return Err(unknown_field("after its layers")),
+            }
         };
-        let mut manifest =
-            Self { extras: serde_json::from_str(extras).map_err(|_| damaged())?, pinned, ..fields(rest)? };
+        let mut manifest = Self { extras: Extras::decode(extras)?, pinned, ..fields(rest)? };
         for (at, cut, shares, inline) in layers {
             let layer = manifest
                 .layers
@@ -269,8 +292,7 @@ impl History {
         let mut manifest = Manifest::clone(&self.manifest());
         change(&mut manifest);
         manifest.sequence += 1;
-        manifest.believed = self.times().believed();
-        self.times().save_backdating(&mut manifest);
+        self.times().save_count(&mut manifest);
         self.times().save_steps(&mut manifest);
         self.save_origins(&mut manifest);
         publisher.unsettled = Some(Arc::new(manifest));
@@ -328,5 +350,44 @@ impl History {
             Some(Fence::Dropped) => Err(Error::Dropped),
             _ => Err(Error::Deposed),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefold_format::Version;
+
+    use super::*;
+    use crate::extras::CopyKind;
+
+    fn with_extras(json: &str) -> Vec<u8> {
+        let fields = Manifest::new(Timestamp(1)).encode();
+        postcard::to_extend(&(fields, json), vec![WITH_EXTRAS]).unwrap()
+    }
+
+    #[test]
+    fn a_field_that_is_not_known_is_refused_however_deep_it_lies() {
+        Manifest::decode(&with_extras(r#"{"backdated":{"by":1,"until":2}}"#)).unwrap();
+        for json in [r#"{"later":1}"#, r#"{"backdated":{"by":1,"until":2,"later":3}}"#] {
+            let refusal = Manifest::decode(&with_extras(json));
+            assert!(matches!(refusal, Err(Error::Invalid(why)) if why.contains("later")), "{json}");
+        }
+        let details = postcard::to_extend(&(Details::default(), 7), with_extras("{}")).unwrap();
+        assert!(matches!(Manifest::decode(&details), Err(Error::Invalid(_))));
+    }
+
+    #[test]
+    fn version_7_can_read_just_those_manifests_from_which_it_would_drop_nothing() {
+        let is_readable = |manifest: &Manifest| (1..=RESHAPED).contains(&manifest.encode()[0]);
+        let mut manifest = Manifest::new(Timestamp(1));
+        manifest.extras.hold = Some(Timestamp(2));
+        assert!(is_readable(&manifest));
+        manifest.extras.lived = Some(Lived { time: Timestamp(1), at: Default::default() });
+        assert!(!is_readable(&manifest));
+        assert_eq!(Manifest::decode(&manifest.encode()).unwrap().extras, manifest.extras);
+        // So its backups go on.
+        manifest.extras = manifest.extras.copied(CopyKind::Checkpoint);
+        assert!(is_readable(&manifest) && manifest.extras.hold.is_some());
+        assert_eq!(manifest.extras.copied(CopyKind::Fork(Version(0))).hold, None);
     }
 }

@@ -155,7 +155,7 @@ impl Purger<'_> {
             return Ok(false);
         }
         let used = Vec::from_iter(theirs.layers.iter().filter(|it| kept.contains(&it.id)).cloned());
-        let now = self.0.times().believed().time();
+        let now = self.0.times().believed().time().max(theirs.count(self.0.archive.trusted_clock()));
         let is_expired = |_, time: Timestamp| {
             theirs.extras.hold <= Some(now) && time.0.saturating_add(micros(theirs.retention)) <= now.0
         };

@@ -8,12 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{Count, Reading, SKEW, after, micros};
 use crate::extras::Backdated;
+use crate::lived::{Lived, MOST_BEHIND};
 use crate::manifest::Manifest;
 use crate::misdating::Misdated;
 use crate::state::State;
 use crate::steps::Steps;
 use crate::witness::{Ledger, Writers};
-use crate::{Archive, Commit, Error, History};
+use crate::{Archive, Commit, Error, History, TrustedClock};
 
 /// The shortest window. A reader needs a moment between learning the head and pinning it.
 const MIN_RETENTION: Duration = Duration::from_secs(1);
@@ -27,10 +28,10 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
 /// The time as far as collection believes it.
 ///
-/// It advances with the steady clock or the server's [`TrustedClock`](crate::TrustedClock), and never past the wall clock
-/// or the date that overrules it.
+/// It advances with the steady clock, or by what the database has [lived](crate::lived) through under no owner, and never past the
+/// wall clock or the date that overrules it. A database that has no record of that yet goes by its cluster's tally.
 /// A wall clock that is further ahead is never believed on its own word: nobody can tell a wrong clock from a long
-/// outage. An operator can vouch for it, but may be reading the same clock. So that counts only once the step
+/// outage. An operator or the tally can vouch for it, but may have read the same clock. So that counts only once the step
 /// has been doubted for a whole window, by when all that came before it has expired either way. And it counts for no more
 /// than that step, by which all that came after it is dated ahead. Under a hold nothing expires, so then it does not
 /// count at all.
@@ -62,13 +63,25 @@ impl Believed {
         self.step = step.map(|(noticed, size)| (Timestamp(noticed.0 + gain), size - gain));
     }
 
-    /// `certain` is a time that has certainly come.
-    fn advance(&mut self, certain: Timestamp, wall: Timestamp, vouched: Timestamp, retention: Duration) {
-        self.skip(wall.min(certain).0.saturating_sub(self.time.0));
+    /// Moves on to the time that has certainly come, and as far as a step has been `vouched` for.
+    pub fn advance(
+        &mut self,
+        lived: Option<&mut Lived>,
+        clock: &TrustedClock,
+        vouched: Timestamp,
+        retention: Duration,
+    ) {
+        let wall = clock.earliest();
+        match &lived {
+            Some(lived) => self.time = self.time.max(wall.min(lived.by(clock.runtime()))),
+            None => self.skip(wall.min(clock.now().unwrap_or_default()).0.saturating_sub(self.time.0)),
+        }
         if let Some((noticed, size)) = self.step
             && self.time.0 - noticed.0 >= micros(retention)
         {
-            self.skip(wall.min(vouched).0.saturating_sub(self.time.0).min(size));
+            let gain = wall.min(vouched).0.saturating_sub(self.time.0).min(size);
+            self.skip(gain);
+            lived.into_iter().for_each(|lived| lived.time.0 = lived.time.0.saturating_add(gain));
         }
         let lead = wall.0.saturating_sub(self.time.0);
         let (noticed, size) = self.step.unwrap_or((self.time, lead));
@@ -92,6 +105,7 @@ pub(crate) struct Timeline {
     /// The last version that was given a time.
     stamped: Version,
     believed: Believed,
+    lived: Option<Lived>,
     /// The latest time that an operator's machine is known to have shown.
     vouched: Timestamp,
     /// The steady clock when `believed` was last advanced.
@@ -129,12 +143,8 @@ impl Timeline {
         if let Some(first) = memtable.commits(manifest.folded.version, head.version).next() {
             believed.limit_step(first.commit.time, Duration::ZERO);
         }
-        believed.advance(
-            archive.trusted_clock().now().unwrap_or_default(),
-            archive.trusted_clock().earliest(),
-            vouched,
-            manifest.retention,
-        );
+        let mut lived = manifest.extras.lived;
+        believed.advance(lived.as_mut(), archive.trusted_clock(), vouched, manifest.retention);
         let saved = manifest.extras.backdated;
         let backdated = state.backdated.map(|logged| logged.and(saved)).or(saved);
         let dated = Count::new(archive.trusted_clock().date(), &**clock);
@@ -144,6 +154,7 @@ impl Timeline {
             spent,
             stamped: head.version,
             believed,
+            lived,
             vouched,
             believed_at: clock.steady(),
             backdated_at: clock.steady(),
@@ -185,6 +196,9 @@ impl Times<'_> {
         let (clock, trusted_clock) = (&*self.0.archive.options.clock, self.0.archive.trusted_clock());
         let mut timeline = self.0.timeline.lock();
         let (latest, now) = (trusted_clock.latest().max(timeline.believed.time), trusted_clock.read());
+        // A smaller lead comes of a server that had just started, and the next manifest gives it up.
+        let lived = timeline.lived.map(|it| it.by(trusted_clock.runtime()));
+        let latest = lived.filter(|it| *it > after(latest, MOST_BEHIND)).unwrap_or(latest);
         let date = now.date;
         let lent = timeline.lent.take().filter(|lent| *lent <= after(date, SMALL_STEP));
         timeline.spent = date.max(Timestamp(timeline.spent.max(lent.unwrap_or_default()).0 + 1));
@@ -309,8 +323,40 @@ impl Times<'_> {
         backdated.filter(|it| self.0.manifest().extras.backdated != Some(*it))
     }
 
-    /// Writes that into a manifest, until those commits have left the window by any account.
-    pub(crate) fn save_backdating(self, manifest: &mut Manifest) {
+    /// The count, and what is known of commits that may be dated too early, for a mirror.
+    pub(crate) fn count(self) -> (Timestamp, Option<Backdated>) {
+        let now = self.believed().time;
+        (now, self.backdated(now, self.0.retention()))
+    }
+
+    /// In a mirror, goes by its source's, which dates the commits and the holds.
+    pub(crate) fn take_count(self, (time, backdated): (Timestamp, Option<Backdated>)) {
+        let (trusted_clock, mut timeline) = (self.0.archive.trusted_clock(), self.0.timeline.lock());
+        let steady = self.0.archive.options.clock.steady();
+        if let Some(at) = trusted_clock.runtime() {
+            timeline.lived = Some(Lived { time, at });
+            (timeline.believed, timeline.believed_at) =
+                (Believed::new(time.min(trusted_clock.earliest())), steady);
+        }
+        if let Some(all) =
+            backdated.map(|it| it.and(timeline.backdated)).filter(|it| Some(*it) != timeline.backdated)
+        {
+            (timeline.backdated, timeline.backdated_at) = (Some(all), steady);
+        }
+    }
+
+    /// Writes the count into a manifest. What may be dated too early is noted until it has left the window by any account.
+    pub(crate) fn save_count(self, manifest: &mut Manifest) {
+        manifest.believed = self.believed();
+        let (trusted_clock, time) = (self.0.archive.trusted_clock(), manifest.believed.time);
+        let mut timeline = self.0.timeline.lock();
+        if let Some(at) = trusted_clock.runtime() {
+            // A count that began on a date which was ahead must not leap with the next such date.
+            let latest = trusted_clock.latest().max(time);
+            timeline.lived = Some(timeline.lived.map_or(Lived { time, at }, |it| it.renewed(at, latest)));
+        }
+        manifest.extras.lived = timeline.lived;
+        drop(timeline);
         let backdated = self.backdated(manifest.believed.time, manifest.retention);
         // A server of version 2 would refuse the manifest.
         manifest.extras.backdated = backdated.filter(|_| (self.0.archive.options.may_prove)());
@@ -330,7 +376,7 @@ impl Times<'_> {
         let (believed, timeline) = (self.believed().time, self.0.timeline.lock());
         let dated =
             (timeline.stamped > self.0.inherited).then(|| timeline.dated.now(&*self.0.archive.options.clock));
-        believed.max(dated.unwrap_or_default())
+        believed.max(dated.max(self.0.archive.trusted_clock().now()).unwrap_or_default())
     }
 
     /// The date, unless it has jumped ahead under this owner since its last commit or answer. Unlike [`Self::sure_time`], this
@@ -363,7 +409,8 @@ impl Times<'_> {
 
     /// The last commit at or before a time inside the window. The answer never changes.
     pub async fn version_at(self, time: Timestamp) -> Result<Commit, Error> {
-        let (start, end) = self.window().await?;
+        // A commit that is dated too early is kept longer, and its own time names it. No other time opens for longer.
+        let (start, end) = self.window(self.doubts().iter().any(|it| it.has(time))).await?;
         if !(start..=end).contains(&time) {
             let why = match time > end {
                 true => "is in the future",
@@ -400,7 +447,7 @@ impl Times<'_> {
 
     /// The oldest commit that the window lets a user open.
     pub async fn oldest(self) -> Result<Commit, Error> {
-        let (start, _) = self.window().await?;
+        let (start, _) = self.window(true).await?;
         Ok(self
             .0
             .versions
@@ -429,14 +476,22 @@ impl Times<'_> {
         if timeline.believed.time > wall {
             timeline.believed = Believed::new(wall);
         }
+        if let Some((lived, now)) = timeline.lived.zip(self.0.archive.trusted_clock().runtime()) {
+            timeline.lived = Some(lived.renewed(now, wall));
+        }
     }
 
-    /// The first and last times that can be opened.
-    async fn window(self) -> Result<(Timestamp, Timestamp), Error> {
+    /// The first and last times that can be opened. It reaches further back if it `allows_for_backdating`.
+    async fn window(self, allows_for_backdating: bool) -> Result<(Timestamp, Timestamp), Error> {
         let (trusted_clock, believed) = (self.0.archive.trusted_clock(), self.believed().time);
         let (date, now) = (trusted_clock.date(), trusted_clock.date_before_jumps());
         let now = now.min(self.steps(believed).before_steps(date));
-        let start = self.start_of_window(now.clamp(believed, after(believed, SMALL_STEP)).min(date));
+        let counted = now.clamp(believed, after(believed, SMALL_STEP)).min(date);
+        let mut start = self.less_backdating(counted);
+        if !allows_for_backdating {
+            start = start.max(now.min(counted));
+        }
+        let start = self.start_of_window(start, self.0.hold().is_some());
         let gc_horizon = self.0.versions.pins.gc_horizon();
         let gc_horizon = self
             .0
@@ -452,19 +507,21 @@ impl Times<'_> {
     /// A mirror's stands still while it hears nothing, since its source may have got a hold or a longer window.
     pub(crate) fn horizon(self) -> Timestamp {
         let now = self.believed().time;
-        self.start_of_window(self.0.mirroring().mirrored_through().map_or(now, |heard| heard.min(now)))
+        let now = self.0.mirroring().mirrored_through().map_or(now, |heard| heard.min(now));
+        let is_held = self.0.hold().is_some() || self.0.manifest().extras.hold > Some(now);
+        self.start_of_window(self.less_backdating(now), is_held)
     }
 
     /// Under a hold, the window reaches back to all that there is.
-    fn start_of_window(self, now: Timestamp) -> Timestamp {
-        if self.0.hold().is_some() {
-            return Timestamp(0);
-        }
-        let retention = self.0.retention();
+    fn start_of_window(self, now: Timestamp, is_held: bool) -> Timestamp {
+        Timestamp(if is_held { 0 } else { now.0.saturating_sub(micros(self.0.retention())) })
+    }
+
+    /// The time as the commits would have it that may be dated too early.
+    fn less_backdating(self, now: Timestamp) -> Timestamp {
         // By the clock that was further on, `until` has come already. So one that is still behind is not set back twice.
-        let backdated = self.backdated(self.believed().time, retention);
-        let now = backdated.map_or(now.0, |it| now.max(it.until).0.saturating_sub(it.by).min(now.0));
-        Timestamp(now.saturating_sub(micros(retention)))
+        let backdated = self.backdated(self.believed().time, self.0.retention());
+        backdated.map_or(now, |it| Timestamp(now.max(it.until).0.saturating_sub(it.by)).min(now))
     }
 
     /// Gives no later commit of this owner's `time` or an earlier one. Returns the last version that has a time.
@@ -475,20 +532,24 @@ impl Times<'_> {
     }
 
     pub(crate) fn believed(self) -> Believed {
-        let (retention, hold) = {
-            let manifest = &self.0.versions.state.read().manifest;
-            (manifest.retention, manifest.extras.hold)
+        let (retention, hold, is_mirror) = {
+            let Manifest { retention, extras, .. } = &*self.0.versions.state.read().manifest;
+            (*retention, extras.hold, extras.mirror.is_some_and(|it| it.last.is_none()))
         };
         let clock = &self.0.archive.options.clock;
         let mut timeline = self.0.timeline.lock();
         // Whole microseconds, so that no remainder is lost however often this is called.
         let steady = Duration::from_micros(micros(clock.steady()));
         let elapsed = steady.saturating_sub(std::mem::replace(&mut timeline.believed_at, steady));
-        let vouched = if hold > Some(timeline.believed.time) { Timestamp(0) } else { timeline.vouched };
-        let trusted_clock = self.0.archive.trusted_clock();
-        let (certain, wall) = (trusted_clock.now().unwrap_or_default(), trusted_clock.earliest());
-        timeline.believed.count(elapsed, wall);
-        timeline.believed.advance(certain, wall, vouched, retention);
+        let (trusted_clock, Timeline { believed, lived, vouched, .. }) =
+            (self.0.archive.trusted_clock(), &mut *timeline);
+        let vouched = trusted_clock.now().max(Some(*vouched)).filter(|_| hold <= Some(believed.time));
+        believed.count(elapsed, trusted_clock.earliest());
+        believed.advance(lived.as_mut(), trusted_clock, vouched.unwrap_or_default(), retention);
+        // This cluster's clocks say nothing of commits that another dates.
+        if is_mirror && lived.is_some() {
+            believed.step = None;
+        }
         timeline.believed
     }
 

@@ -10,13 +10,14 @@ use pagefold_format::{CommitId, DatabaseId, Epoch, Timestamp, Version};
 use pagefold_store::{Guard, Op, Write};
 
 use super::{Checkpoint, DatabaseLabel, Folder};
-use crate::clock::after;
-use crate::extras::{Backdated, Extras};
+use crate::clock::{TOLERANCE, after};
+use crate::extras::{Backdated, CopyKind};
 use crate::hold::held;
 use crate::keys::{self, Fence, Keys};
+use crate::lived::Lived;
 use crate::manifest::Manifest;
 use crate::mirror::Mirror;
-use crate::time::{Believed, SMALL_STEP};
+use crate::time::Believed;
 use crate::{Archive, Commit, Error, Gap, log};
 
 /// More manifests than an owner publishes in the seconds that it takes to hear of a fence.
@@ -171,13 +172,11 @@ impl Archive {
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Error> {
         self.keep_hold(&mut checkpoint).await?;
-        self.count_on_from(&mut checkpoint);
         let (through, last) = (checkpoint.complete_through(), checkpoint.head());
         let Checkpoint { id: former, label, mut manifest, .. } = checkpoint;
+        manifest.extras = manifest.extras.copied(CopyKind::Recovery);
         manifest.extras.gaps.retain(|gap| gap.resumes <= last.version);
-        // This may be another cluster, with other cells.
-        manifest.extras.cells = Default::default();
-        manifest.extras.mirror = None;
+        self.count_on_from(&mut manifest);
         // Each commit is at least a microsecond after the last, so no version is higher than its time. A version
         // that is the present time is therefore above all that were lost, however often this checkpoint is used.
         let taken =
@@ -220,18 +219,12 @@ impl Archive {
     }
 
     /// Makes the unused `id` a mirror of another cluster's database, whose packs were copied to its folder. It is safe to repeat.
-    pub async fn adopt_as_mirror(&self, id: DatabaseId, mut checkpoint: Checkpoint) -> Result<(), Error> {
-        self.count_on_from(&mut checkpoint);
+    pub async fn adopt_as_mirror(&self, id: DatabaseId, checkpoint: Checkpoint) -> Result<(), Error> {
         let mirror = Some(Mirror { through: checkpoint.complete_through(), last: None });
         let Checkpoint { label, mut manifest, .. } = checkpoint.moved_to(id);
-        let Extras { hold, dropped, .. } = manifest.extras;
-        manifest.extras = Extras {
-            hold,
-            dropped,
-            mirror,
-            cells: Default::default(),
-            ..manifest.extras.for_fork(manifest.folded.version)
-        };
+        manifest.extras = manifest.extras.copied(CopyKind::Mirror(manifest.folded.version));
+        manifest.extras.mirror = mirror;
+        self.count_on_from(&mut manifest);
         manifest.lenders.clear();
 
         let Keys { fence, manifest: key, .. } = Keys::of(id);
@@ -299,28 +292,24 @@ impl Archive {
         Ok(stored)
     }
 
-    /// A cluster began its count at whatever its date said. So it counts none of the time since a checkpoint, as if it had
-    /// been down.
-    fn count_on_from(&self, checkpoint: &mut Checkpoint) {
-        let (believed, hold) = (checkpoint.manifest.believed.time(), checkpoint.running_hold());
-        if hold.is_some() && self.trusted_clock().is_alone() {
-            self.trusted_clock().go_back_to(believed);
-        }
-        let now = self.trusted_clock().now().unwrap_or_else(|| self.options.clock.wall());
-        // Other machines' counts can't be taken back, so there the hold gets what it had left.
-        if let Some(until) = hold.filter(|_| now > after(believed, SMALL_STEP)) {
-            checkpoint.hold_until(Some(after(now, Duration::from_micros(until.0 - believed.0))));
-        }
-        let Manifest { extras, retention, .. } = &mut checkpoint.manifest;
-        if now > believed {
-            // What was too early already is more so.
-            let dated = Timestamp(believed.0.saturating_sub(extras.backdated.map_or(0, |it| it.by)));
+    /// Has a database that comes from elsewhere go on with its own count. None of the time since its checkpoint is counted, as if
+    /// its cluster had been down.
+    fn count_on_from(&self, Manifest { believed, extras, retention, .. }: &mut Manifest) {
+        let (clock, time) = (self.trusted_clock(), believed.time());
+        let now = clock.now().unwrap_or_else(|| self.options.clock.wall());
+        let held = extras.hold.filter(|until| *until > time).map(|it| Duration::from_micros(it.0 - time.0));
+        extras.dropped =
+            extras.dropped.map(|it| it.by_tally(time, now, held.unwrap_or_default().max(*retention)));
+        extras.lived = clock.runtime().map(|at| Lived { time, at });
+        if let Some(mut lived) = extras.lived {
+            *believed = Believed::new(time);
+            believed.advance(Some(&mut lived), clock, Timestamp(0), *retention);
+        } else if now > time {
+            // In the middle of an upgrade it has to go by the tally. What was too early already is then more so.
+            let dated = Timestamp(time.0.saturating_sub(extras.backdated.map_or(0, |it| it.by)));
             extras.backdated = Some(Backdated::new(extras.backdated, dated, now));
-        }
-        let end_of_drop = extras.dropped.as_mut().and_then(|it| it.until.as_mut());
-        for until in end_of_drop.into_iter().chain(extras.next_window.as_mut().map(|it| &mut it.from)) {
-            let left = Duration::from_micros(until.0.saturating_sub(believed.0)).min(*retention);
-            *until = after(now, left).max(*until);
+            extras.hold =
+                extras.hold.max(held.filter(|_| now > after(time, TOLERANCE)).map(|left| after(now, left)));
         }
     }
 

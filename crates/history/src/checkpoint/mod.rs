@@ -38,8 +38,9 @@ pub use self::owner::Checkpoints;
 pub use self::transfer::{Damage, Filled, LayerFolder, Supply};
 pub use self::watermark::Watermark;
 use crate::clock::{SKEW, after};
-use crate::extras::NextWindow;
+use crate::extras::{CopyKind, NextWindow, Rules};
 use crate::manifest::Manifest;
+use crate::misdating::Misdated;
 use crate::{Commit, Dropped, Error, keys};
 
 /// A checkpoint's first bytes. The last is the format's version.
@@ -81,7 +82,8 @@ struct Encoded {
 
 impl Checkpoint {
     fn new(id: DatabaseId, label: DatabaseLabel, manifest: &Manifest) -> Self {
-        let (through, manifest) = (manifest.folded.time, manifest.unreferenced());
+        let (through, mut manifest) = (manifest.folded.time, manifest.unreferenced());
+        manifest.extras = manifest.extras.copied(CopyKind::Checkpoint);
         Self { id, label, through, retired: None, manifest, protection: Protection::default() }
     }
 
@@ -212,9 +214,20 @@ impl Checkpoint {
                 next if mine.retention == theirs.retention => next,
                 next => Some(NextWindow { length: next.unwrap_or(set).length, ..set }),
             };
-            mine.extras.settings = theirs.extras.settings.clone();
-            if later.id == self.id && theirs.extras.disputes.revision > mine.extras.disputes.revision {
-                mine.extras.disputes = theirs.extras.disputes.clone();
+            let Rules { settings, hold: _, misdated, steps, disputes } = theirs.extras.rules();
+            mine.extras.settings = settings.clone();
+            if later.id == self.id {
+                // The date may have been found wrong only after this was stored.
+                let found = steps.into_iter().flat_map(|it| it.doubts_of_commits(theirs.folded.time, false));
+                let own = misdated
+                    .iter()
+                    .copied()
+                    .chain(found)
+                    .filter_map(|it| Misdated::new(it.after, it.until.min(self.through)));
+                own.for_each(|it| it.add_to(&mut mine.extras.misdated));
+                if disputes.revision > mine.extras.disputes.revision {
+                    mine.extras.disputes = disputes.clone();
+                }
             }
         }
         if later.id != self.id {
@@ -247,7 +260,8 @@ impl Checkpoint {
 
     /// Makes it a database of its own with the same history, as a fork is.
     pub fn detach(&mut self, id: DatabaseId) {
-        (self.id, self.manifest.extras) = (id, self.manifest.extras.for_fork(Version(u64::MAX)));
+        (self.id, self.manifest.extras) =
+            (id, self.manifest.extras.copied(CopyKind::Fork(Version(u64::MAX))));
     }
 
     /// What is left to say once the data is deleted.
@@ -271,8 +285,10 @@ mod tests {
         crate::keys::check_samples::<Encoded>(3, "checkpoint");
         crate::keys::check_samples::<Vec<Watermark>>(3, "watermarks");
         let encode = |extras: &Extras| serde_json::to_vec(extras).unwrap();
-        for version in [3, 4, 5, 7] {
-            pagefold_samples::check(version, "extras", encode, |bytes| serde_json::from_slice(bytes));
+        for version in [3, 4, 5, 7, 8] {
+            pagefold_samples::check(version, "extras", encode, |it| {
+                Extras::decode(str::from_utf8(it).unwrap())
+            });
         }
         crate::keys::check_samples::<Retired>(4, "retired");
     }

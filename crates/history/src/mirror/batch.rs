@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Mirroring;
+use crate::extras::{Backdated, Rules};
 use crate::manifest::Manifest;
 use crate::misdating::Misdated;
 use crate::offload::offload;
@@ -34,6 +35,9 @@ pub(super) struct Batch {
     /// All the times that the source's writers dispute, up to its head. They follow the loans, and version 6 has none.
     #[serde(skip)]
     pub disputed: Option<Vec<Misdated>>,
+    /// The source's count, and which of its commits may be dated too early. They come last, and version 7 has neither.
+    #[serde(skip)]
+    pub count: Option<(Timestamp, Option<Backdated>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +77,7 @@ pub(super) struct Policy {
 impl Batch {
     pub async fn encode(self) -> Result<Bytes, Error> {
         offload(move || {
-            let raw = keys::encode_followed(&self, None::<&()>, &(&self.lent, &self.disputed));
+            let raw = keys::encode_followed(&self, None::<&()>, &(&self.lent, &self.disputed, &self.count));
             let packed =
                 zstd::bulk::compress(&raw, 1).map_err(|error| Error::Unavailable(error.to_string()))?;
             Ok([&(raw.len() as u32).to_le_bytes()[..], &packed].concat().into())
@@ -89,7 +93,8 @@ impl Batch {
             let (batch, _, rest) = keys::take_extended::<Self, ()>(&raw).ok()?;
             let (lent, disputed) =
                 keys::decode(rest).unwrap_or_else(|_| (keys::decode(rest).unwrap_or_default(), None));
-            Some(Self { lent, disputed, ..batch })
+            let all = keys::decode::<(Vec<Timestamp>, Option<Vec<Misdated>>, _)>(rest);
+            Some(Self { lent, disputed, count: all.ok().and_then(|(.., count)| count), ..batch })
         };
         let why = "the source's commits are unreadable, or from a later release";
         offload(decode).await?.ok_or_else(|| Error::Invalid(why.into()))
@@ -108,13 +113,14 @@ impl Entry {
 
 impl Policy {
     pub fn of(Manifest { retention, extras, folded, .. }: &Manifest) -> Self {
-        let (settings, mut misdated) = (extras.settings.clone(), extras.misdated.clone());
-        extras
-            .steps
+        // The disputes go beside it, since they can be lifted.
+        let Rules { settings, hold, misdated, steps, disputes: _ } = extras.rules();
+        let mut misdated = misdated.to_vec();
+        steps
             .iter()
             .flat_map(|it| it.doubts_of_commits(folded.time, false))
             .for_each(|it| it.add_to(&mut misdated));
-        Self { retention: *retention, hold: extras.hold, settings, misdated }
+        Self { retention: *retention, hold, settings: settings.clone(), misdated }
     }
 
     /// What a mirror that has `own` makes of this. A hold only grows, and so do the times that are in doubt.
@@ -124,8 +130,12 @@ impl Policy {
     }
 
     pub fn put_in(self, Manifest { retention, extras, .. }: &mut Manifest) {
-        (*retention, extras.hold) = (self.retention, self.hold);
-        (extras.settings, extras.misdated) = (self.settings, self.misdated);
+        Self {
+            retention: *retention,
+            hold: extras.hold,
+            settings: extras.settings,
+            misdated: extras.misdated,
+        } = self;
     }
 }
 

@@ -33,6 +33,7 @@ impl Mirroring<'_> {
 
         let (mut manifest, epoch) = (Manifest::clone(&self.0.manifest()), self.0.epoch.next());
         manifest.sequence += 1;
+        self.0.times().save_count(&mut manifest);
         manifest.closed_time = manifest.closed_time.max(through);
         // The source's doubts may reach into the future, but its commits end here. This cluster notes its own.
         let end = self.0.archive.trusted_clock().latest().max(manifest.closed_time);

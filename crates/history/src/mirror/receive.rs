@@ -43,7 +43,8 @@ impl History {
         batch: Bytes,
         announce: Announce<'_>,
     ) -> Result<(), Error> {
-        let Batch { base, sequence, policy, content, through, lent, disputed } = Batch::decode(batch).await?;
+        let Batch { base, sequence, policy, content, through, lent, disputed, count } =
+            Batch::decode(batch).await?;
         // A late batch lacks the disputes of later commits. One that brings commits has theirs, however old its policy.
         if let Some(times) = disputed.filter(|_| base == self.head()) {
             let has_commits = !matches!(&content, Content::Commits(entries) if entries.is_empty());
@@ -52,6 +53,7 @@ impl History {
             }
         }
         if sequence >= intake.sequence {
+            count.into_iter().for_each(|count| self.times().take_count(count));
             let own = Policy::of(&self.manifest());
             if let Some(policy) = Some(policy.over(&own)).filter(|new| *new != own) {
                 self.publish(|manifest| policy.put_in(manifest)).await?;

@@ -72,7 +72,16 @@ impl Mirroring<'_> {
         };
         let has_more = reached.version < head;
         let through = through.filter(|_| !has_more);
-        let batch = Batch { base, sequence, policy, content, through, lent, disputed };
+        let batch = Batch {
+            base,
+            sequence,
+            policy,
+            content,
+            through,
+            lent,
+            disputed,
+            count: Some(self.0.times().count()),
+        };
         Ok(Some(Shipment { batch: batch.encode().await?, bytes, head, has_more }))
     }
 

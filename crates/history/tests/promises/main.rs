@@ -3,6 +3,7 @@
 mod cells;
 mod checkpoints;
 mod collection;
+mod counts;
 mod dates;
 mod faults;
 mod follower;

@@ -325,6 +325,14 @@ impl Database {
         self.history = server.take_over(self.id, None).await.unwrap();
     }
 
+    /// Goes on as a history in another world, which may have added a commit that changes nothing.
+    pub fn go_on_in(&mut self, world: &World, id: DatabaseId, history: Arc<History>) {
+        if history.head() != self.head() {
+            self.versions.push((history.head(), self.versions.last().unwrap().1.clone()));
+        }
+        (self.id, self.history, self.stores) = (id, history, world.stores.clone());
+    }
+
     pub async fn fork(&self, version: Version, id: u64, server: Arc<Archive>) -> Self {
         self.history.fork(version, DatabaseId(id)).await.unwrap();
         let mut child = Self { id: DatabaseId(id), rng: Rng::with_seed(id), ..self.clone() };

@@ -54,6 +54,8 @@ impl Pair {
         let needs_names = originals.iter().any(|(_, state)| *state == State::Unnamed)
             || copies.iter().any(|(listing, state)| *state == State::Live && !known.contains(&key(listing)));
         let names = if needs_names { self.source.call(|admin| admin.list()).await? } else { Vec::new() };
+        // A date that is ahead ends no drop.
+        let counted = self.source.now().await?.certain;
         // Last, since a URL can come to lead to another cluster, whose lack of a database says nothing.
         let overview = self.source_with(identity).await?;
         self.in_source.note(&originals);
@@ -77,7 +79,7 @@ impl Pair {
                 (State::Recovering, Original::Unlisted | Original::Erased(_)) if has_copy => Original::Lost,
                 (State::Dropped { at, .. }, Original::Dropped(_, (later, _))) if at < *later => continue,
                 (_, Original::Live(_)) => continue,
-                (State::Dropped { at, until }, _) if until > overview.date => {
+                (State::Dropped { at, until }, _) if until > counted => {
                     Original::Dropped(listing, (at, until))
                 }
                 (State::Dropped { .. } | State::Destroyed, Original::Unlisted) => {

@@ -1,8 +1,9 @@
 //! Comparing this machine's date with the others', and keeping the cluster's *tally* of time.
 //!
-//! Collection, drops and holds go by the tally. It begins at the date of the cluster's first start, and from then on only
-//! steady clocks add to it. No date does, however many machines show it, since they may all have one time server. So it
-//! lacks the time for which no server ran. See journal/no-date-deletes.md.
+//! The tally begins at the date of the cluster's first start, and from then on only steady clocks add to it. No date does,
+//! however many machines show it, since they may all have one time server. So it lacks the time for which no server ran.
+//! The *runtime* is the same from zero, and no date ever takes it back. Each database counts its time by that.
+//! See journal/no-date-deletes.md and journal/a-count-for-each-database.md.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::Timestamp;
-use pagefold_history::{Archive, Clock};
-use pagefold_protocol::Refusal;
+use pagefold_history::{Archive, Clock, Runtime};
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -135,26 +136,45 @@ impl Clocks {
     async fn keep_counting(&self) {
         let started = Instant::now();
         loop {
-            if let Err(refusal) = self.keep_tally().await {
+            if let Err(refusal) = self.keep_counts().await {
                 tracing::debug!(%refusal, "could not note the time");
             }
             sleep(if started.elapsed() < STARTING { TICK } else { EVERY }).await;
         }
     }
 
-    /// Brings this server's count and the stored tally up to whichever is further.
-    pub async fn keep_tally(&self) -> Result<(), Refusal> {
+    /// Brings this server's counts and the stored ones up to whichever are further.
+    pub async fn keep_counts(&self) -> Result<(), Refusal> {
+        let (tally, runtime) = tokio::join!(self.keep_tally(), self.keep_runtime());
+        tally.and(runtime)
+    }
+
+    async fn keep_runtime(&self) -> Result<(), Refusal> {
+        if !self.groups.upgrade().is_complete(ProtocolVersion::V8) {
+            return Ok(());
+        }
+        let (first, trusted_clock) = (self.groups.first(), self.archive.trusted_clock());
+        let key = Key::<Runtime>::new(&first.records, "runtime".into());
+        let stored = key.get().await?.unwrap_or_default();
+        trusted_clock.catch_up_runtime(stored);
+        match trusted_clock.runtime().filter(|own| own.since(stored) >= EVERY / 2) {
+            Some(own) => key.set(Some(&own)).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn keep_tally(&self) -> Result<(), Refusal> {
         let (first, trusted_clock) = (self.groups.first(), self.archive.trusted_clock());
         let tally = Key::<Timestamp>::new(&first.records, "clock".into());
         let stored = tally.get().await?;
         if trusted_clock.now().is_none() {
-            // Only a new cluster has none. If it recovers a held database, it goes back to that one's count.
+            // Only a new cluster has none.
             let time = stored.unwrap_or_else(|| self.clock.wall());
             trusted_clock.set(time);
             trusted_clock.recall(time);
         }
         // A tally that is still to come began on a date that was ahead. To replace it only keeps things longer.
-        let stored = stored.filter(|time| *time <= trusted_clock.date() && !trusted_clock.has_gone_back());
+        let stored = stored.filter(|time| *time <= trusted_clock.date());
         match self.members.heard.lock().has_any() {
             true => trusted_clock.second(stored.unwrap_or_default()),
             false => trusted_clock.catch_up(stored.unwrap_or_default()),

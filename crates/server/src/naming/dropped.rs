@@ -246,7 +246,7 @@ impl Node {
         let group = self.groups.of(id).await?;
         let key = OwnershipRecord::key(&group, id);
         match (state, self.archive.trusted_clock().now()) {
-            (State::Dropped { until, .. }, Some(now)) if until <= now => {
+            (State::Dropped { until, .. }, Some(now)) if until <= self.archive.trusted_clock().earliest() => {
                 let Some(ownership) = key.get().await? else { return Ok(false) };
                 self.tidy_dropped(&group, &self.settle_drop(&group, ownership).await?, now).await?;
             }
@@ -377,7 +377,14 @@ impl Node {
     ) -> Result<(), Refusal> {
         match ownership.state {
             OwnershipState::Discarding(_) => self.settle_drop(group, ownership.clone()).await.map(drop),
-            OwnershipState::Discarded(dropped) if dropped.until <= Some(now) => {
+            OwnershipState::Discarded(dropped)
+                if dropped.until <= Some(now)
+                    || self
+                        .archive
+                        .has_outlived(ownership.listing.id, dropped)
+                        .await
+                        .map_err(refusal::of)? =>
+            {
                 // If the commit store has gone back, the drop may have been undone since. A recovery finds out.
                 match self.archive.presence(ownership.listing.id).await {
                     Ok(Presence::Stale) => Ok(()),

@@ -387,10 +387,10 @@ impl<'a> Recoveries<'a> {
         checkpoint.presume_lent();
         let (version, through) = (checkpoint.head().version, words::time(checkpoint.complete_through()));
         let detail = format!("from id {}, up to version {version} at {through}", checkpoint.id);
+        // The database counts on by these, which a server that has just started may lack.
+        self.clocks.keep_counts().await?;
         let adopt = async { self.archive.adopt(database, checkpoint, copied_to).await.map_err(refusal::of) };
-        self.actions.record(grant, &ownership.listing.name, "recover", detail, adopt).await?;
-        // A hold may have set it back, which a restart must not undo.
-        self.clocks.keep_tally().await
+        self.actions.record(grant, &ownership.listing.name, "recover", detail, adopt).await
     }
 
     /// Fails if a checkpoint that an admin has handed in claims another database's packs, or its place.

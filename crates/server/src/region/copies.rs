@@ -115,6 +115,7 @@ impl<'a> Copies<'a> {
         if parent.is_some_and(|parent| parent.ownership().listing.group != listing.group) {
             return Err(Refusal::Invalid("a fork must be in its parent's group".into()));
         }
+        self.clocks.keep_counts().await?;
         let adopt = async {
             match parent {
                 Some(parent) => parent.history().mirroring().fork_as_mirror(id, &checkpoint).await,
@@ -122,9 +123,7 @@ impl<'a> Copies<'a> {
             }
             .map_err(refusal::of)
         };
-        self.actions.record(grant, &listing.name, "follow", detail, adopt).await?;
-        // A hold may have set it back, which a restart must not undo.
-        self.clocks.keep_tally().await
+        self.actions.record(grant, &listing.name, "follow", detail, adopt).await
     }
 
     pub(super) async fn publish_copy(self, id: DatabaseId) -> Result<(), Refusal> {
@@ -222,12 +221,8 @@ impl<'a> Copies<'a> {
         let history = owner.history();
         // A promotion goes by this to tell whether the copy was whole when it was dropped.
         history.mirroring().save_mirrored().await.map_err(refusal::of)?;
-        let mut dropped = history.drop_now();
-        if let Some((at, until)) = dates {
-            dropped = Dropped { at, until: if until > at { Some(until) } else { dropped.until } };
-        }
-        dropped.until = dropped.until.max(history.hold());
-        let dropped = self.catalog.with_unused_date(owner.ownership().listing.id, dropped).await?;
+        let dropped =
+            self.catalog.with_unused_date(owner.ownership().listing.id, history.drop_as_copy(dates)).await?;
         let released = self.handovers.release(owner, OwnershipState::Discarding(dropped)).await;
         released.map_err(|_| Refusal::Abandoned)?.then_some(()).ok_or(Refusal::NotOwner)
     }

@@ -47,6 +47,7 @@ fn records_keep_their_bytes() {
     check_tagged::<crate::ownership::Letter>(ProtocolVersion::V5, "letter");
     check_tagged::<crate::ownership::Placed>(ProtocolVersion::V5, "placed");
     check_tagged::<Member>(V4, "member");
+    check_tagged::<pagefold_history::Runtime>(ProtocolVersion::V8, "runtime");
     check_tagged::<Member>(ProtocolVersion::V5, "member");
     check_tagged::<crate::recovery::Suspension>(ProtocolVersion::V5, "suspension");
     check_tagged::<pagefold_format::proof::Digest>(V4, "actions-head");
