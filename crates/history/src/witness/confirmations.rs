@@ -158,6 +158,13 @@ impl Confirmations {
         self.0.push(Confirmation { source, look, read_after });
     }
 
+    /// These and some others.
+    pub fn and(&self, others: &Self) -> Self {
+        let mut all = [&self.0[..], &others.0].concat();
+        all.sort_by_key(|it| it.look.count);
+        Self(all)
+    }
+
     /// A clock that disagrees no longer bears the date out. Says whether it did.
     pub fn retract(&mut self, source: Source) -> bool {
         self.0.extract_if(.., |it| it.source == source).count() > 0

@@ -37,12 +37,18 @@ pub struct Disagreement {
 }
 
 impl Testimony {
-    /// By how much it is ahead of a date at least, if they disagree. Otherwise it confirms that, if it is exact enough.
-    pub fn compare(self, now: Look, confirmations: &mut Confirmations) -> Option<i64> {
+    /// By how much it is ahead of a date at least, if they disagree.
+    pub fn lead(self, now: Look) -> Option<i64> {
         let lead = now.date.clamp(self.earliest, self.latest).0 as i128 - now.date.0 as i128;
-        if lead.unsigned_abs() > DISAGREEMENT.as_micros() {
+        (lead.unsigned_abs() > DISAGREEMENT.as_micros())
+            .then(|| lead.clamp(-i128::from(i64::MAX), i64::MAX.into()) as i64)
+    }
+
+    /// The same, and otherwise it confirms the date, if it is exact enough.
+    pub fn compare(self, now: Look, confirmations: &mut Confirmations) -> Option<i64> {
+        if let Some(lead) = self.lead(now) {
             confirmations.retract(self.source);
-            return Some(lead.clamp(-i128::from(i64::MAX), i64::MAX.into()) as i64);
+            return Some(lead);
         }
         if now.date <= after(self.earliest, AGREEMENT) && self.latest <= after(now.date, AGREEMENT) {
             confirmations.add(self.source, now, self.read_after);

@@ -8,6 +8,7 @@ mod disputes;
 #[cfg(test)]
 mod sweep;
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -23,7 +24,7 @@ use crate::clock::{after, micros};
 use crate::manifest::Manifest;
 use crate::misdating::Misdated;
 use crate::state::State;
-use crate::{Archive, Error, History};
+use crate::{Archive, Commit, Error, History};
 
 /// What a writer's clock showed as it sent a commit.
 #[derive(Clone, Copy, Debug)]
@@ -40,9 +41,15 @@ pub struct WriterDate {
     pub machine: Option<u64>,
 }
 
+/// The other servers' last word counts for so long, if it was against the date. They are compared again much sooner.
+const DISSENT_LASTS: Duration = Duration::from_secs(120);
+
 /// What a server's databases share: the machines that have borne its date out.
 pub(crate) struct Shared {
+    /// Those of servers, and of writers that may write to every database.
     confirmations: Mutex<Confirmations>,
+    /// While none of the servers bears it out, what their clocks showed at some count.
+    dissent: Mutex<Option<(u64, Testimony)>>,
     /// Whether a dispute waits for a new one.
     is_wanted: AtomicBool,
     /// Without a name for the boot, the count is this process's alone.
@@ -52,7 +59,12 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(clock: &dyn crate::Clock) -> Self {
         let boot = clock.uptime().map_or_else(|| fastrand::u64(..), |(boot, _)| boot);
-        Self { confirmations: Mutex::default(), is_wanted: AtomicBool::new(false), boot }
+        Self {
+            confirmations: Mutex::default(),
+            dissent: Mutex::default(),
+            is_wanted: AtomicBool::new(false),
+            boot,
+        }
     }
 
     fn ask_for(&self, judge: &Judge) {
@@ -75,6 +87,13 @@ impl OtherServers<'_> {
     /// Takes note that it has been seen not to be. Says whether it had confirmed the date.
     pub fn retract(&self, machine: u64) -> bool {
         self.0.witnesses.confirmations.lock().retract(Source::Server(machine))
+    }
+
+    /// Takes the range in which all of their clocks are now, unless one of them has confirmed the date.
+    pub fn dissent(&self, range: Option<RangeInclusive<Timestamp>>) {
+        let (source, count) = (Source::Server(0), look(self.0).count);
+        let word = |(earliest, latest)| (count, Testimony { source, earliest, latest, read_after: count });
+        *self.0.witnesses.dissent.lock() = range.map(RangeInclusive::into_inner).map(word);
     }
 
     /// Whether a dispute has waited for their word since the last call.
@@ -107,6 +126,8 @@ fn count_before(now: Look, age: Duration) -> u64 {
 /// What one owner has of its database's disputes.
 pub(crate) struct Ledger {
     judge: Judge,
+    /// Those of its own writers. Any client can lie, so none speaks for a database that it may not write to.
+    confirmations: Confirmations,
     /// Their revision at the last commit, and the first version that had it.
     logged: (u64, Version),
 }
@@ -117,7 +138,28 @@ impl Ledger {
         let newest = disputes.as_ref().filter(|logged| logged.revision > saved.revision).unwrap_or(saved);
         let judge = Judge::new(newest.clone(), reached, look(archive));
         archive.witnesses.ask_for(&judge);
-        Self { judge, logged: (newest.revision, Version(0)) }
+        Self { judge, confirmations: Confirmations::default(), logged: (newest.revision, Version(0)) }
+    }
+
+    fn all_confirmations(&self, archive: &Archive) -> Confirmations {
+        archive.witnesses.confirmations.lock().and(&self.confirmations)
+    }
+
+    fn hear(
+        &mut self,
+        archive: &Archive,
+        commit: &Commit,
+        now: Look,
+        word: Testimony,
+    ) -> Option<Disagreement> {
+        let is_agreed = || archive.trusted_clock().has_majority() && !archive.trusted_clock().is_suspected();
+        let mut all = self.all_confirmations(archive);
+        let outcome = self.judge.hear((commit.time, now), word, &mut all, is_agreed);
+        archive.witnesses.ask_for(&self.judge);
+        if self.logged.0 != self.judge.disputes().revision {
+            self.logged = (self.judge.disputes().revision, commit.version);
+        }
+        outcome
     }
 }
 
@@ -130,8 +172,9 @@ impl Writers<'_> {
         self.0.id
     }
 
-    /// Compares a writer's clock with the date, just after [`crate::Times::stamp`] has `dated` its commit.
-    pub fn hear(&self, version: Version, dated: Timestamp, writer: WriterDate) -> Option<Disagreement> {
+    /// Compares a writer's clock with the date, just after [`crate::Times::stamp`] has dated its commit. It
+    /// `speaks_for_all` if it may write to every database.
+    pub fn hear(&self, commit: &Commit, writer: WriterDate, speaks_for_all: bool) -> Option<Disagreement> {
         let archive = &*self.0.archive;
         let earliest = after(writer.date, writer.not_after.elapsed());
         let now = look(archive);
@@ -139,15 +182,25 @@ impl Writers<'_> {
         let (source, read_after) =
             (writer.machine.map_or(Source::Local, Source::Writer), count_before(now, writer.told.elapsed()));
         let testimony = Testimony { source, earliest, latest, read_after };
-        let is_agreed = || archive.trusted_clock().has_majority() && !archive.trusted_clock().is_suspected();
-        let Ledger { judge, logged } = &mut self.0.timeline.lock().ledger;
-        let outcome =
-            judge.hear((dated, now), testimony, &mut archive.witnesses.confirmations.lock(), is_agreed);
-        archive.witnesses.ask_for(judge);
-        if logged.0 != judge.disputes().revision {
-            *logged = (judge.disputes().revision, version);
+        let ledger = &mut self.0.timeline.lock().ledger;
+        testimony.compare(now, &mut ledger.confirmations);
+        if speaks_for_all {
+            testimony.compare(now, &mut archive.witnesses.confirmations.lock());
         }
-        outcome
+        ledger.hear(archive, commit, now, testimony)
+    }
+
+    /// The same for a commit that has no clock of another machine's with it. The other servers' stand in for that.
+    pub fn hear_servers(&self, commit: &Commit) -> Option<Disagreement> {
+        let archive = &*self.0.archive;
+        let (count, word) = (*archive.witnesses.dissent.lock())?;
+        let now = look(archive);
+        let age =
+            Some(Duration::from_micros(now.count.saturating_sub(count))).filter(|it| *it < DISSENT_LASTS)?;
+        let word = Testimony { earliest: after(word.earliest, age), latest: after(word.latest, age), ..word };
+        // It is too old to confirm anything.
+        word.lead(now)?;
+        self.0.timeline.lock().ledger.hear(archive, commit, now, word)
     }
 
     /// Takes an operator's word that the servers' dates were right from one time to another. Says whether any was disputed.
@@ -165,9 +218,10 @@ impl Writers<'_> {
     /// The disputes as they stand. A mirror's are its source's to decide.
     fn disputes(&self) -> Disputes {
         let is_mirror = self.0.manifest().extras.mirror.is_some_and(|it| it.last.is_none());
-        let judge = &mut self.0.timeline.lock().ledger.judge;
+        let ledger = &mut self.0.timeline.lock().ledger;
+        let (all, judge) = (ledger.all_confirmations(&self.0.archive), &mut ledger.judge);
         if !is_mirror {
-            judge.review(&self.0.archive.witnesses.confirmations.lock());
+            judge.review(&all);
             self.0.archive.witnesses.ask_for(judge);
         }
         judge.disputes().clone()
@@ -179,7 +233,7 @@ impl Writers<'_> {
 
     /// What a write to the log that begins with this version has to say of them, so that a crash loses none.
     pub(crate) fn to_log(&self, first: Version) -> Option<String> {
-        let Ledger { judge, logged } = &self.0.timeline.lock().ledger;
+        let Ledger { judge, logged, .. } = &self.0.timeline.lock().ledger;
         (first <= logged.1)
             .then(|| serde_json::to_string(judge.disputes()).expect("our own types can be encoded"))
     }

@@ -19,4 +19,5 @@ mod proof;
 mod pushed;
 mod scale;
 mod time;
+mod witnesses;
 mod world;

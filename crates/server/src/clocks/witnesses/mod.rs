@@ -35,12 +35,14 @@ pub fn received(Dated { date, not_before, told, machine }: Dated) -> Option<Writ
     Some(WriterDate { date, not_before: at(not_before)?, not_after, told: at(told)?, machine })
 }
 
-/// Holds a commit's time against its writer's date, and raises the alarm if they disagree.
+/// Holds a commit's time against its writer's date, or else the other servers', and raises the alarm if they disagree.
 pub fn hear(history: &History, commit: &Commit, reply: &Reply) {
     static WARNED: [Mutex<Option<Instant>>; 2] = [const { Mutex::new(None) }; 2];
-    let heard =
-        reply.writer_date.and_then(|writer| Writers(history).hear(commit.version, commit.time, writer));
-    let Some(Disagreement { lead, is_disputed }) = heard else { return };
+    let by_writer =
+        reply.writer_date.and_then(|writer| Writers(history).hear(commit, writer, reply.is_operator));
+    let is_alone = reply.writer_date.is_none_or(|writer| writer.machine.is_none());
+    let by_servers = if is_alone { Writers(history).hear_servers(commit) } else { None };
+    let Some(Disagreement { lead, is_disputed }) = by_writer.or(by_servers) else { return };
     DISAGREEMENTS[0].inc();
     DISAGREEMENTS[1].inc_by(is_disputed.into());
     let mut warned = WARNED[usize::from(is_disputed)].lock();
@@ -52,7 +54,8 @@ pub fn hear(history: &History, commit: &Commit, reply: &Reply) {
             subject = reply.author.subject.as_ref().map(|it| it.as_str()),
             seconds_ahead = lead as f64 / 1e6,
             times_are_refused = is_disputed,
-            "a writer's clock disagrees with this server's"
+            "{} clock disagrees with this server's",
+            if by_writer.is_some() { "a writer's" } else { "every other machine's" }
         );
     }
 }

@@ -69,6 +69,12 @@ fn lead(one: Timestamp, other: Timestamp) -> Duration {
     Duration::from_micros(one.0.saturating_sub(other.0))
 }
 
+/// It is negative once that has passed.
+fn micros_until(time: Instant) -> i64 {
+    let now = Instant::now();
+    (time - now).as_micros() as i64 - (now - time).as_micros() as i64
+}
+
 impl Comparer<'_> {
     /// A report of any age shows a clock that is ahead, as all are once this machine has been paused. Says whether one had confirmed.
     fn retract_those_ahead(&mut self, reports: &Reports) -> bool {
@@ -85,6 +91,8 @@ impl Comparer<'_> {
     /// Watches the reports for one heartbeat, or until `wanted` machines have confirmed the date. Returns how many have.
     async fn compare(&mut self, wanted: usize) -> usize {
         let (end, mut confirming, mut last) = (Instant::now() + LONGEST_BEAT, BTreeSet::new(), None);
+        // What each machine's clock showed at the `end`, at least and at most.
+        let mut shown = BTreeMap::<u64, (Timestamp, Timestamp)>::new();
         while confirming.len() < wanted && Instant::now() < end {
             let began = Instant::now();
             let Ok(Ok(all)) = timeout(HEARTBEAT, members::all(&self.members.home)).await else { break };
@@ -96,6 +104,10 @@ impl Comparer<'_> {
                 for (server, &reported) in
                     reports.iter().filter(|(server, it)| before.get(*server) != Some(it))
                 {
+                    let least = Timestamp(reported.0.saturating_add_signed(micros_until(end)));
+                    let range = (least, Timestamp(least.0.saturating_add(age.as_micros() as u64)));
+                    // A report that was held up makes a clock look behind.
+                    shown.entry(machine(server)).and_modify(|it| *it = range.max(*it)).or_insert(range);
                     // By now its clock shows what it reported, and at most the report's age more.
                     let is_near = lead(date, reported).max(lead(reported, date) + age) <= AGREEMENT;
                     tracing::debug!(server, ahead = ?lead(reported, date), behind = ?lead(date, reported), ?age, "compared clocks");
@@ -107,6 +119,10 @@ impl Comparer<'_> {
             }
             sleep(BETWEEN_LOOKS).await;
         }
+        let by_now = |time: Timestamp| Timestamp(time.0.saturating_add_signed(-micros_until(end)));
+        let all = shown.into_values().reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+        let all = all.filter(|_| confirming.is_empty()).map(|(least, most)| by_now(least)..=by_now(most));
+        OtherServers(self.archive).dissent(all);
         confirming.len()
     }
 }
