@@ -42,6 +42,7 @@ What *stands* fails the next use once, unless a `ROLLBACK` or `PRAGMA pagefold_e
 | **Refuse such a query at its first page.** | Chosen. In the PHP trial 58 of 150 requests got an exception, and none a short list. |
 | Know `.import` by the program's name. | Only the exit status goes by that. The lock goes by the `INSERT` that it has just prepared. |
 | Have a `BEGIN` end the failure with a plain `ROLLBACK` before it. | **Wrong.** SQLite keeps the snapshot while any statement runs, and the `BEGIN` counts. The next two commits lost to the old conflict. It is now repeated as it ends. |
+| Let that `BEGIN` run first, on the old snapshot. | **Wrong** for one that opens the file: the fault check had `BEGIN IMMEDIATE` busy, with the transaction gone. In full mode it now does nothing until it is repeated. |
 | Have every `BEGIN` end it. | **Wrong** for sqlite-jdbc, which sends one after each statement to look for a transaction. That one is known by its text and by having run before. |
 | End the transaction at a second `COMMIT`, which would free `executescript`. | Not built. A loop that repeats `commit()` would succeed at its third try. |
 

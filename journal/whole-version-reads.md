@@ -10,7 +10,7 @@ A program that kept the highest invoice number in memory, and trusted `data_vers
 | Only insist on the lock at the commit. | Not enough. The snapshot can move forward between the pragma and the commit. |
 | **Pin the snapshot, and commit only directly after it.** | Chosen. The owner has that condition already, for holders of the lock. |
 
-FTS5 asks for `data_version` at each search, only to know whether to read its pages again. It is told by its single quotes, so a program that writes the same text is not validated.
+FTS5 asks for `data_version` at each search, only to know whether to read its pages again. It is told by its single quotes, and by running inside another statement or its preparation. At first the quotes alone counted, so a program that wrote the same text was not validated.
 
 The sweep is `transactions/made_up_answers_are_validated`. Of its transactions that had a rival, 0.2.0 committed 98 of 108, and this code none of 107. Each commits without the rival.
 

@@ -11,7 +11,7 @@
 These were argued, and not built. To refuse everything stops every program that never rolls back. To end the transaction, so that the driver sends a new `BEGIN`, saves the second half
 of one that catches its error: the two make the same calls. To run the lost writes again would give other ids and other random values.
 
-A change of rows still runs, so its count of rows and its id can lack the lost writes. It is never saved.
+A change of rows still runs, so its count of rows and its id can lack the lost writes. It is never saved (`programs/failed_update_misses_own_row`). To refuse that too would stop a program whose jobs only write.
 
 **Test.** `programs/failed_transaction_misses_own_rows`.
 

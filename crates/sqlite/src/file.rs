@@ -201,6 +201,9 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         wal::hear(cell, statement);
         end_cookie_skew(cell, event, statement);
     }
+    if event == Event::End {
+        begin_afresh(cell, statement);
+    }
     let Ok(mut database) = cell.try_lock() else { return };
     if event == Event::End && leftover::will_fail_at_reset(database.host, statement) {
         // SQLite tells of a reset beforehand, and of nothing afterwards. The end of a step is heard.
@@ -235,7 +238,6 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
             cell.try_lock().iter_mut().for_each(|database| database.machine.note_renewed());
         }
         None if event == Event::End => {
-            begin_afresh(cell, &host, statement);
             expire_header_pragmas(cell, &host, statement);
             lower_exclusive_lock(cell, &host, statement);
             release_leftover(cell, &host, statement);
@@ -288,21 +290,30 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
         host.execute(c"ROLLBACK");
         let mut database = cell.try_lock().ok()?;
         let has_snapshot = database.machine.is_locked() || host.idle_others().is_none();
-        database.stale_begin = (has_snapshot && starting.begins()).then(|| starting.id());
+        // It is kept from running, if that can be done, since it could be busy for that snapshot.
+        let is_skipped = || host.is_heard() && starting.set_failure(Some(ffi::OK));
+        database.stale_begin = (has_snapshot && starting.begins()).then(|| (starting.id(), is_skipped()));
     }
     let stand_in = cell.try_lock().ok()?.machine.stand_in(&host, starting)?;
     CString::new(stand_in).ok().map(|sql| host.execute(&sql))
 }
 
 /// Repeats a `BEGIN` before which a failed transaction was rolled back. Since that was running, SQLite kept the old snapshot.
-fn begin_afresh(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) -> Option<()> {
-    cell.try_lock().ok()?.stale_begin.take_if(|id| *id == ended.id())?;
-    let begin = CString::new(ended.sql()?).ok().filter(|_| !host.autocommit())?;
-    host.execute(c"ROLLBACK");
+fn begin_afresh(cell: &Mutex<Database>, ended: Statement<'_>) -> Option<()> {
+    let host = cell.try_lock().ok()?.host?;
+    let (_, was_skipped) = cell.try_lock().ok()?.stale_begin.take_if(|(id, _)| *id == ended.id())?;
+    if was_skipped {
+        ended.set_failure(None);
+    } else if host.autocommit() {
+        return None;
+    } else {
+        host.execute(c"ROLLBACK");
+    }
+    let begin = CString::new(ended.sql()?).ok()?;
     host.execute(&begin);
     if host.autocommit() {
         cell.try_lock().ok()?.machine.note_failed_begin();
-        IdleFile { database: cell, host: *host }.reopen();
+        IdleFile { database: cell, host }.reopen();
     }
     Some(())
 }

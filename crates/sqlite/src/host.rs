@@ -179,6 +179,12 @@ impl Host {
         unsafe { internals::replace_error(self.api, self.db(), code) }
     }
 
+    /// False if it is known that no statement is being prepared.
+    pub fn may_be_preparing(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { internals::is_preparing(self.api, self.db()) != Some(false) }
+    }
+
     /// Whether SQLite may be making that check, and the statement could not be made to fail so.
     pub fn may_keep_stale_error(&self) -> bool {
         self.is_between_statements() && !Internals::of(self.api).can_replace_errors(self.api)

@@ -30,7 +30,7 @@ def meet_outage(_, db):
 
 
 server, wrong = serve("--turn-lease", "0"), []
-cases = itertools.product([connect, Db], [lose_commit, meet_outage], ["", " IMMEDIATE"])
+cases = itertools.product([connect, Db], [lose_commit, meet_outage], ["", " IMMEDIATE", " EXCLUSIVE"])
 for number, (driver, fault, begin) in enumerate(cases):
     name = f"shop{number}"
     cold = f"CREATE TABLE cold AS {SERIES % 300} SELECT randomblob(900) AS v FROM q"

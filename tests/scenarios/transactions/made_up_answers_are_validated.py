@@ -15,6 +15,7 @@ from rig.script import need, verdict
 
 NAMES = ["data_version", "page_count", "freelist_count"]
 FORMS = ["PRAGMA {}", "pragma main.{};", "SELECT * FROM pragma_{}", "INSERT INTO ours SELECT random(), * FROM pragma_{}"]
+FORMS += ["PRAGMA 'main'.{}"]
 WRITE = "INSERT INTO ours VALUES (random(), 0)"
 
 

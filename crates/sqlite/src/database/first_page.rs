@@ -74,12 +74,16 @@ impl Database {
     }
 }
 
-/// FTS5 asks for `data_version` only to know whether to read its pages again, and those are validated. The function
-/// `pragma_data_version` may send the same text.
+/// FTS5 asks for `data_version` only to know whether to read its pages again, and those are validated. It does so inside
+/// another statement, or as one is prepared. The function `pragma_data_version` may send the same text.
 fn is_full_text_question(host: &Host, pragma: Statement<'_>) -> bool {
     let calls_function = |it: Statement<'_>| {
         sql::tokens(it.sql().unwrap_or_default())
             .any(|word| sql::is_any(sql::unquoted(word), &["pragma_data_version"]))
     };
-    pragma.is_pragma("data_version") && pragma.looks_like_a_modules() && !host.running().any(calls_function)
+    pragma.is_pragma("data_version")
+        && pragma.looks_like_a_modules()
+        && !host.running().any(calls_function)
+        && (host.running().any(|it| it.id() != pragma.id() && !it.is_waiting_query())
+            || host.may_be_preparing())
 }

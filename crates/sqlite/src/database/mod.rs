@@ -113,8 +113,8 @@ pub struct Database {
     failing: Option<usize>,
     /// The query that is refused every page, since it could else be busy after its first row.
     doomed_query: Option<usize>,
-    /// The `BEGIN` that has inherited the snapshot of a failed transaction, until it ends.
-    pub stale_begin: Option<usize>,
+    /// The `BEGIN` that has inherited the snapshot of a failed transaction, until it ends, and whether it does nothing.
+    pub stale_begin: Option<(usize, bool)>,
     /// The `BEGIN` that is being left to fail, until it ends.
     probe: Option<usize>,
     /// Reads since the transaction began, until it is known to be bulk.

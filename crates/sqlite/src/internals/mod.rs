@@ -52,7 +52,7 @@ pub use self::begin_source::{BeginSource, note_preparation};
 pub use self::counters::Counters;
 pub use self::length::change_data_version;
 pub use self::pager::Pager;
-pub use self::preparation::replace_error;
+pub use self::preparation::{is_preparing, replace_error};
 pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;

@@ -83,6 +83,12 @@ impl Internals {
     }
 }
 
+/// Whether a statement is being prepared, if that can be told. The caller must hold the connection's mutex.
+pub unsafe fn is_preparing(api: Api, db: *mut ffi::Db) -> Option<bool> {
+    // SAFETY: the place has been proved.
+    Internals::of(api).preparation(api).map(|place| !unsafe { place.parse(db) }.is_null())
+}
+
 /// Gives this failure to a statement that SQLite is about to refuse for its copy of the schema, if there is one and that can
 /// be done. The caller must hold the connection's mutex.
 pub unsafe fn replace_error(api: Api, db: *mut ffi::Db, code: c_int) {

@@ -43,14 +43,19 @@ fn write_after_silent_rollback(attempt: &Attempt) -> Option<String> {
 
 /// A transaction that has written may end only at the application's wish, or with an error that says so. A busy error
 /// doesn't: it invites a retry of the one call. The statements after it would then each commit by themselves, and
-/// drivers such as Python's report success from a `commit()` that finds no transaction.
+/// drivers such as Python's report success from a `commit()` that finds no transaction. A new `BEGIN` is such a wish only
+/// after a call of that transaction has failed, and not for a constraint.
 fn unheard_rollbacks(session: &Session) -> Vec<String> {
     let (mut violations, mut was_open, mut has_written) = (Vec::new(), false, false);
+    let mut has_failed = false;
     for exchange in &session.exchanges {
         let Some(output) = exchange.output() else { break };
         let is_heard = match &output.error {
             Some(error) => !error.is(SQLITE_BUSY) && !error.is(SQLITE_CONSTRAINT),
-            None => matches!(exchange.call.kind, Kind::Commit | Kind::Rollback),
+            None => {
+                matches!(exchange.call.kind, Kind::Commit | Kind::Rollback)
+                    || exchange.call.kind == Kind::Begin && has_failed
+            }
         };
         has_written |= was_open && exchange.seemed_to_write();
         let began_anew = exchange.call.kind == Kind::Begin && output.error.is_none();
@@ -60,6 +65,8 @@ fn unheard_rollbacks(session: &Session) -> Vec<String> {
         }
         was_open = exchange.left_open();
         has_written &= was_open && !began_anew;
+        has_failed |= output.failure().is_some_and(|error| !error.is(SQLITE_CONSTRAINT));
+        has_failed &= was_open && !began_anew;
     }
     violations
 }
