@@ -33,6 +33,8 @@ cluster's, and backups have no new field. Whoever adopts a checkpoint makes a ne
 `counts.rs` in the history's `promises` makes 150 histories of 40 steps. Each cluster is founded on a date that is right, or off by 1, 40 or 4,000 days, and may step to another. The steps commit, let days pass, restart, hold, follow, promote and
 recover. After each, an operator with the wrong date collects in both regions. No version may go within 30 days of true time, or under a hold.
 
+The sweep was written after the cure, and then run on the code before it, where it lost a version at seed 31.
+
 ## What can't be cured
 
 A hold ends at a *date*. After an outage the date is ahead of the count, just as under a fast clock, and nothing stored tells the two apart. So a hold still lasts longer by the cluster's outages, and by its checkpoint's age.

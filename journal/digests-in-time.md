@@ -38,3 +38,16 @@ rule on a full log. The jobs made only 20 batches a second through relays, again
 
 An owner with relays hashes again. That was [measured earlier](relay-jobs.md) as 10 µs of a transaction's 100 on an owner of one core, and was not measured again. While the prover is behind, a server
 takes up to an eighth of its cache's size more. During an upgrade, an owner and a relay of different releases do no folds for each other.
+
+## What stays
+
+A fork from before over 64 MB of changes hashes its whole content before its first commit gets a digest, and its first fold waits for that. With 400 MB and reads of 2 s, over a minute was at risk
+(`load/first_fold_of_old_fork_is_late`). `status` fails meanwhile. Three cures were worked out on paper, and none was built:
+
+| cure | what stood in the way |
+| --- | --- |
+| The fork computes the hash, or its first commit waits for it. | A fork within a tenant is promised to be instant at any size. |
+| A checkpoint with layers that have no digests yet, and are in no manifest. | The next true checkpoint may have an earlier head, which a backup takes for a source that has gone back. Commits that are recovered from it would never get digests. |
+| Fold without digests, as above. | It is the real cure, and changes the manifest's anchor and every copy of a layer. |
+
+A new owner's backlog is bounded only by the estimate of 250 µs for a page, so a slower pack store can put over a minute at risk after a failover too. That was not run.

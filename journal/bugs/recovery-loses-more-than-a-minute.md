@@ -9,6 +9,6 @@
 
 **Fix.** [The owner hashes at once, from pages that it holds](../digests-in-time.md). A fold takes what is hashed, and takes a relay's job back in time. `status` fails while over a minute is at risk, and a listing waits for its digests or fails.
 
-**Test.** `lag.rs` in the history's `promises`, and `node/tests/at_risk.rs` in the server. With the first script the recovery now loses 30 s.
+**Test.** `lag.rs` in the history's `promises`, and `node/tests/at_risk.rs` in the server. The three in `lag.rs` fail without the fix. With the first script the recovery now loses 30 s.
 
 **Cost.** A tenth of the processor time of a busy owner with relays, by an earlier measurement. Commits that outrun the prover are slowed. `log`, `verify`, `blame` and `diff` wait while digests are late, as at the first commit of a large fork.
