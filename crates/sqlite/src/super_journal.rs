@@ -192,6 +192,8 @@ pub struct NoAnswer {
 pub fn settle_before_look(name: &CStr) -> Result<(), Failure> {
     let file = path(name);
     if is_name(name.to_bytes()) {
+        // If this thread's commit is waiting for it, SQLite is rolling that back.
+        drop(take_waiting(name, 0));
         settle_transaction(file, None).map(drop).map_err(|why| {
             let entries = read(file).unwrap_or_default();
             refusal(journals(&entries).find(|it| is_in_doubt(it)), &why)
