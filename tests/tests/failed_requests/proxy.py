@@ -12,7 +12,7 @@ VICTIM = "victim"
 GREETING_BYTES = 9
 HEADER = struct.Struct("<II")
 ONE_WAY = 0
-TRANSACTION = 0
+TRANSACTION, NAMED = 0, 10
 BEGIN, PREFETCH, LOOK_UP, ADVISORY_LOCK, COMMIT = 0, 2, 3, 5, 7
 BEGIN_WRITING, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK = 12, 13, 14, 15
 LOCK, COMMIT_LOCKED, CONFIRM_RESERVATION = 17, 18, 20
@@ -124,8 +124,8 @@ class Link:
         is_victim = False
         for number, (request, body) in enumerate(frames(self.client, self.server)):
             is_victim |= number < 3 and VICTIM.encode() in body
-            is_step = is_victim and request != ONE_WAY and body[0] == TRANSACTION
-            is_passed, answer = self.proxy.decide(body) if is_step else (True, None)
+            is_step = is_victim and request != ONE_WAY and body[0] in (TRANSACTION, NAMED)
+            is_passed, answer = self.proxy.decide(without_hold(body)) if is_step else (True, None)
             if is_passed:
                 self.replacements[request] = answer
                 send(self.server, request, body)
@@ -139,6 +139,12 @@ class Link:
     def answer(self, request, body):
         with self.answering:
             send(self.client, request, body)
+
+
+def without_hold(body):
+    """The plain form of a step. One that names a hold has that number after its handle, and then a zero for no note."""
+    ends = [at for at, byte in enumerate(body[:48]) if byte < 0x80]
+    return bytes([TRANSACTION]) + body[1 : ends[2] + 1] + body[ends[4] + 1 :] if body[0] == NAMED else body
 
 
 def kind_of(body):
