@@ -9,13 +9,15 @@ use pagefold_client::{Client, Name, Settings};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::connection::Connection;
 use crate::failure::{Failure, Kind};
 use crate::memory::Account;
+use crate::readers::Readers;
 
 /// Each has a page cache and links.
 const MOST: usize = 512;
 const LONGEST_TOKEN: usize = 8192;
-/// How long a token is kept that is not in use.
+/// How long a token or a connection is kept that is not in use.
 const KEPT_FOR: Duration = Duration::from_secs(30);
 
 pub struct Callers {
@@ -38,6 +40,7 @@ pub struct Caller {
     /// Whose limits it shares: those of its scope. Without a keyring a token's claims prove nothing, so it stands for itself.
     pub tenant: String,
     pub account: Arc<Account>,
+    pub readers: Readers,
     /// What the token grants, and the keyring as it was when it last vouched for that.
     grant: Option<(Grant, Mutex<watch::Receiver<Keyring>>)>,
     /// Held here, its links and pages outlast each stream.
@@ -92,17 +95,25 @@ impl Callers {
         let account =
             known.accounts.get(&tenant).and_then(Weak::upgrade).unwrap_or_else(|| self.memory.share());
         known.accounts.insert(tenant.clone(), Arc::downgrade(&account));
-        let caller =
-            Arc::new(Caller { token: token.into(), tenant, account, grant, client: OnceLock::new() });
+        let caller = Arc::new(Caller {
+            token: token.into(),
+            tenant,
+            account,
+            grant,
+            client: OnceLock::new(),
+            readers: Readers::default(),
+        });
         Ok(known.callers.entry(token.into()).or_insert((caller, Instant::now())).0.clone())
     }
 
-    /// Forgets the tokens that are no longer used.
-    pub fn take_unused(&self) -> Vec<Arc<Caller>> {
+    /// Forgets the tokens that are no longer used, and gives up the connections that are not.
+    pub fn take_unused(&self) -> Vec<Connection> {
         let callers = &mut self.known.lock().callers;
-        let unused = callers
-            .extract_if(|_, (caller, used)| used.elapsed() > KEPT_FOR && Arc::strong_count(caller) == 1);
-        unused.map(|(_, (caller, _))| caller).collect()
+        let unused = callers.values().flat_map(|(caller, _)| caller.readers.take_unused(KEPT_FOR)).collect();
+        callers.retain(|_, (caller, used)| {
+            used.elapsed() < KEPT_FOR || Arc::strong_count(caller) > 1 || !caller.readers.is_empty()
+        });
+        unused
     }
 }
 

@@ -14,7 +14,7 @@ use serde_json::json;
 use crate::alarm::{Alarm, Alarms};
 use crate::answer::{Room, Rows, json};
 use crate::confinement;
-use crate::counters::{Counters, Counts};
+use crate::counters::{self, Counters, Counts};
 use crate::failure::{Failure, Kind};
 use crate::memory::{self, Account, Charging};
 use crate::pragmas::Pragmas;
@@ -106,6 +106,14 @@ impl Connection {
 
     pub fn is_in_transaction(&self) -> bool {
         self.is_in_transaction.get()
+    }
+
+    pub fn may_have_saved(&self) -> bool {
+        self.commits.get() > 0
+    }
+
+    pub fn take_has_read(&self) -> bool {
+        counters::take_has_read(self.db())
     }
 
     /// Whether it has saved anything since this was last called, or may have.

@@ -63,3 +63,14 @@ impl Counters {
         self.0.lock().counts.changes = 0;
     }
 }
+
+/// Whether the connection has used a page since this was last asked.
+pub fn take_has_read(db: &Connection) -> bool {
+    let count = |which| {
+        let (mut now, mut highest) = (0, 0);
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_db_status(db.handle(), which, &mut now, &mut highest, 1) };
+        now
+    };
+    [ffi::SQLITE_DBSTATUS_CACHE_HIT, ffi::SQLITE_DBSTATUS_CACHE_MISS].map(count) != [0, 0]
+}

@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | `web`, `address`, `request` | Read it. |
 //! | `callers` | Knows its token. Each token has its own client, so its own links and page cache. |
-//! | `service` | Gives it a thread and its time. `opening` gives each stream a new connection, once the cluster is known to be `guarded`. |
+//! | `service` | Gives it a thread and its time. `opening` gives each stream a new connection, once the cluster is known to be `guarded`. A lone query may get one of the `readers`. |
 //! | `streams` | Finds its stream by the `baton`, or lets a new one in, and ends those that are abandoned. |
 //! | `stream`, `batch` | Carry out its parts, and repeat a whole transaction that has lost. |
 //! | `session` | Keeps a transaction failed once its connection is gone, until a `verb` ends it. |
@@ -33,6 +33,7 @@ mod management;
 mod memory;
 mod opening;
 mod pragmas;
+mod readers;
 mod request;
 mod searches;
 mod service;

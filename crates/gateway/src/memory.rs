@@ -70,6 +70,10 @@ impl Account {
         Charging(CURRENT.replace(Some(self.clone())))
     }
 
+    pub fn is_half_free(&self) -> bool {
+        self.used.load(Relaxed) < self.most / 2 && self.whole.as_ref().is_none_or(|it| it.is_half_free())
+    }
+
     pub fn exhausted(&self) -> Failure {
         let megabytes = self.most >> 20;
         Kind::NoMemory.because(format!("that needs more memory than is free of the tenant's {megabytes} MiB"))

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::address::Address;
 use crate::alarm::Alarms;
-use crate::answer::{Form, Room};
+use crate::answer::{Form, Reply, Room};
 use crate::baton::Position;
 use crate::callers::{Caller, Callers};
 use crate::failure::Failure;
@@ -19,6 +19,7 @@ use crate::guarded::Guarded;
 use crate::management::{Job, Management};
 use crate::memory::Charge;
 use crate::opening;
+use crate::readers::LoneQuery;
 use crate::request::{Pipeline, Request};
 use crate::session::Session;
 use crate::stream::Stream;
@@ -97,8 +98,25 @@ impl Service {
                 Start::Old(stream) => *stream,
                 Start::New(place) => {
                     self.check_cluster()?;
-                    let db = opening::open(&caller, &address, creates(&requests), &self.alarms)?;
-                    Stream::new(caller, address, Session::Open(db), Some(place))
+                    let open = || opening::open(&caller, &address, creates(&requests), &self.alarms);
+                    // One to the past would answer without asking the cluster whether the token and the version are still good.
+                    if let Some(query) = LoneQuery::of(&requests).filter(|_| address.past.is_none()) {
+                        let mut room = Room::new(&caller.account);
+                        let rows = caller.readers.ask(
+                            &address.name,
+                            query,
+                            (&caller.account, &mut room),
+                            deadline,
+                            open,
+                        )?;
+                        return Ok(room.into_answer(
+                            form,
+                            None,
+                            &[rows.map(Reply::Execute), Ok(Reply::Done("close"))],
+                        ));
+                    }
+                    let session = Session::Open(open()?);
+                    Stream::new(caller, address, session, Some(place))
                 }
             };
             let mut room = Room::new(&stream.caller.account);

@@ -20,6 +20,8 @@ MIGRATIONS = [
     "ALTER TABLE t DROP COLUMN b",
     "DELETE FROM t; CREATE UNIQUE INDEX once ON t(a)",
     "DROP INDEX once",
+    "DROP VIEW IF EXISTS constant; CREATE VIEW constant AS SELECT 1",
+    "DROP VIEW IF EXISTS constant; CREATE VIEW constant AS SELECT 2, 3",
     "DROP TABLE t; CREATE TABLE t(a)",
     "PRAGMA foreign_keys = OFF; UPDATE t SET b = -1",
 ]
@@ -34,6 +36,11 @@ STATEMENTS = [
     "PRAGMA index_info(once)",
     "PRAGMA foreign_key_list(t)",
     "PRAGMA foreign_key_check",
+    "SELECT name FROM pragma_index_list('t')",
+    "SELECT name FROM pragma_table_info('t')",
+    "SELECT * FROM pragma_foreign_key_check",
+    "SELECT * FROM constant",
+    "SELECT b FROM t ORDER BY 1",
     "SELECT changes(), total_changes(), last_insert_rowid()",
     "BEGIN",
     "COMMIT",
@@ -61,21 +68,22 @@ def migrate(script):
 
 
 migrate(SCHEMA)
-for step in range(400):
+for step in range(1000):
     if step % 100 == 99:
         succeeded(pf("drop", "shop"))
         os.remove(TMP + "/local")
         migrate(SCHEMA)
     elif dice.random() < 0.2:
         migrate(dice.choice(MIGRATIONS))
-    stream, statements = Stream(ports[0], "shop"), dice.choices(STATEMENTS, k=dice.randint(1, 3))
+    stream, statements = Stream(ports[0], "shop"), dice.choices(STATEMENTS, k=dice.choice([1, 1, 1, 2, 3]))
     with local() as db:
         for sql in statements:
-            result = stream.send(execute(sql))[0]
+            result = stream.send(execute(sql), *[CLOSE] * (len(statements) == 1))[0]
             got, expected = rows(result["response"]["result"]) if result["type"] == "ok" else None, or_none(db.execute, sql)
             if got != expected:
                 verdict(True, f"at step {step}, {sql} of {statements} gave {result}, and {expected} on a local file")
-    stream.send(CLOSE)
+    if stream.baton:
+        stream.send(CLOSE)
 
 # Only a statement makes a missing database, and not a text or a comment.
 script = {"type": "sequence", "sql": "INSERT INTO t VALUES ('paint; create a poster') -- ; create"}
