@@ -14,10 +14,20 @@ pragma does nothing inside its transaction. With them on, `DROP TABLE` deletes t
 | Count orphans before and after each statement. | Not built. An insert of one row would scan its table twice, and `REPLACE` leaves no orphan though it cascades. |
 | Run writes with the keys on and deferred, and see whether one acts. | Chosen. It scans nothing. |
 
-With no choice, a write is refused if it has changed more rows than its own and SQLite has compiled a key's action into it, or if a key is broken at the end. `DROP TABLE` runs with them off, and is refused
+With no choice, a write that has changed more rows than its own is undone and run again with them off, and is refused unless it then changes as many. So is one that leaves a key broken at the end. `DROP TABLE` runs with them off, and is refused
 if a child with an action has rows. Other children are checked once the step has ended, by when a rebuilt parent is back.
 
-A file's record has its hash, so one that some tenants have had can't be edited. That is why the choice is an option too. An `ON` after the file's own `OFF` puts back what was there,
-since that is what Prisma and Drizzle mean by it.
+A file's record has its hash, so one that some tenants have had can't be edited. That is why the choice is an option too.
 
-The rule errs towards refusing. A trigger's rows can't be told from a key's, and a step may delete later what a key would have deleted. The sweep met that once in 300 steps.
+After the file's own `OFF` and `ON`, writes obey the `ON`, and `DROP TABLE` does not. That is what Drizzle's generated steps mean, and they need no option.
+
+The rule errs towards refusing, since a step may delete later what a key would have deleted. The sweep met that once in 300 steps. It looks only at the main database's keys.
+
+## Wrong at first
+
+An independent tester broke the first form in four ways.
+
+- It told a key's changes from a trigger's by what the authorizer had heard. A trigger that led back to the statement's own table cascaded unrefused, and ordinary triggers had harmless steps refused. Hence the second run.
+- It took the `ON` after an `OFF` to put back the earlier setting for all statements. So `OFF; …; ON; DELETE` left orphans, and no one choice suited a folder with Drizzle's generated and custom steps.
+- A stray `;` was taken for a statement's first word.
+- With `--no-transaction`, a dropped parent's children were checked after the file's own `COMMIT`.

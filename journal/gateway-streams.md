@@ -16,7 +16,15 @@ a reset of the counters, a reading before `describe`, another before `PRAGMA pag
 
 The token's client, with its links and pages, used to live as long as its spares. The token's record now holds it.
 
-COSTFIGURES
+That made a point read cost far more. These are three alternating runs of `scripts/bench-gateway 2` on 32 idle cores.
+
+| | 0.2.0 | a new connection for every stream |
+| --- | --- | --- |
+| a lone read's median | 402 to 435 µs | 1,008 to 1,141 µs |
+| reads a second on eight cores | 27,362 to 28,365 | 5,603 to 6,487 |
+
+So one narrow case came back, with a proof in place of a list. A connection that has only run a `SELECT` by itself is kept for the next stream that is just that. Its answer counts only if it succeeded and
+read a page, since SQLite has then checked the schema. Otherwise the query is asked again on a new connection, which is harmless. Every other stream pays the 0.6 ms, beside its commit's milliseconds.
 
 ## Where the caller stands
 

@@ -33,7 +33,7 @@ function watchAddons(extension, served) {
     if (!HAS_SQLITE.test(file.replace(/.*\/node_modules\//, ""))) return;
     if (typeof addon?.Database === "function" && natives.some((it) => it instanceof addon.Database)) return;
     const folder = packageOf(file);
-    if (!folder) throw new Error(`${file} has a SQLite that would write local files; use better-sqlite3 or node:sqlite in this process`);
+    if (!folder) throw new Error(`${file} has a SQLite that would write local files; use better-sqlite3 or node:sqlite, or @libsql/client/web for a gateway`);
     new (createRequire(file)(folder))(":memory:", { nativeBinding: addon }).loadExtension(extension, "sqlite3_pagefold_init").close();
   };
   Object.entries(require.cache).forEach(([file, it]) => serve(file, it?.exports));

@@ -1,8 +1,8 @@
-// node:sqlite. Its transactions take the lock, since nothing here knows which of them can be joined. These wrappers only make
+// node:sqlite. Its transactions take the lock as they write, since nothing here knows which of them can be joined. These wrappers only make
 // it wait and get through as better-sqlite3 does.
 
 const { syncBuiltinESMExports } = require("node:module");
-const { PLAIN_BEGIN, WAIT_IN_LINE_MS, hasManyWriters, isLocking, named } = require("./naming");
+const { WAIT_IN_LINE_MS, hasManyWriters, isLocking } = require("./naming");
 
 // The most that a backup can be asked to copy in one step.
 const ALL_PAGES = 2 ** 31 - 1;
@@ -55,8 +55,7 @@ function watchBuiltIn() {
       if (typeof sql !== "string" || !(isLocking() || hasManyWriters())) return plain.call(this, sql, ...rest);
       if (!haveTheirWait.has(this) && ask(this, "pagefold_database") && !ask(this, "busy_timeout")) ask(this, `busy_timeout = ${WAIT_IN_LINE_MS}`);
       haveTheirWait.add(this);
-      // A reader then keeps other writers out only for seconds.
-      return plain.call(this, !isLocking() && PLAIN_BEGIN.test(sql) ? named(sql, "yielding") : sql, ...rest);
+      return plain.call(this, sql, ...rest);
     };
   }
   const { backup } = sqlite;

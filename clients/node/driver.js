@@ -4,7 +4,7 @@
 const Database = require("better-sqlite3");
 const { attempts, noteRead, noteWrite } = require("./attempt");
 const { busy } = require("./errors");
-const { PLAIN_BEGIN, UNNAMED_BEGIN, WAIT_IN_LINE_MS, hasManyWriters, isLocking, named } = require("./naming");
+const { UNNAMED_BEGIN, WAIT_IN_LINE_MS, hasManyWriters, isLocking, named } = require("./naming");
 const { Beginning } = require("./places");
 const { NO_WRITE, currentRequest, turns } = require("./requests");
 const { checkNotLost, mayBeTypeORMs, noteEndOf, noteLossOf, watchTypeORM } = require("./typeorm");
@@ -24,6 +24,7 @@ const { checkNotLost, mayBeTypeORMs, noteEndOf, noteLossOf, watchTypeORM } = req
 const SAVEPOINT = /^\s*SAVEPOINT\b/i;
 const COMMIT = /^\s*(COMMIT|END)\b|;\s*COMMIT[;\s]*$/i;
 const ENDING = /^\s*(COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT)\b[^;]*[;\s]*$/i;
+const PLAIN_BEGIN = /^\s*BEGIN(?!\s+(IMMEDIATE|EXCLUSIVE))[^;]*[;\s]*$/i;
 const BEGIN_CONCURRENT = "BEGIN IMMEDIATE TRANSACTION concurrent";
 const [FIRST_OF_TYPEORM, BEGIN_OF_TYPEORM] = ["PRAGMA foreign_keys = ON", "BEGIN TRANSACTION"];
 
@@ -178,9 +179,13 @@ function watch(db, sql, isPrograms, run) {
   const isPrivate = !isPrograms || areBeingLent.has(db);
   const mayBeJoined = mayName && !isPrivate && (UNNAMED_BEGIN.test(sql) || SAVEPOINT.test(sql));
   const beginning = mayBeJoined ? new Beginning() : transaction?.beginning;
-  const isConcurrent = mayName && (isPrivate || (beginning?.takesLock === false && !(sql === BEGIN_OF_TYPEORM && mayBeTypeORMs(db))));
+  // One that may await takes the lock before it reads, so that it is not busy at its first write.
+  const takesLock = mayBeJoined && beginning?.takesLock;
+  const keepsText = SAVEPOINT.test(sql) || (sql === BEGIN_OF_TYPEORM && mayBeTypeORMs(db));
+  const isNamed = mayName && (isPrivate || mayBeJoined) && !keepsText;
   try {
-    const result = noticingLoss(db, () => run(isConcurrent ? named(sql, "concurrent") : withoutHabit(db, sql)));
+    const result = noticingLoss(db, () => run(isNamed ? named(sql, takesLock ? "locked" : "concurrent") : withoutHabit(db, sql)));
+    if (takesLock && keepsText && db.inTransaction) takeLock(db);
     if (COMMIT.test(sql) && enclosed.has(db) && attempts.getStore()?.db !== db) haveSteppedOut.add(db);
     return result;
   } finally {

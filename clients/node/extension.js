@@ -6,7 +6,7 @@ const { isProxy } = require("node:util").types;
 const { isMainThread } = require("node:worker_threads");
 const { watchAddons } = require("./addons");
 const { builtInSqlite, watchBuiltIn } = require("./builtin");
-const { hasManyWriters, noteLocking } = require("./naming");
+const { noteLocking } = require("./naming");
 
 /** @typedef {{ loadExtension(path: string, entry?: string): unknown, close(): unknown }} Loader */
 
@@ -83,7 +83,7 @@ function load({ files, writers } = {}) {
   try {
     checkSettings();
     const served = enter([extension], "sqlite3_pagefold_init");
-    if (hasManyWriters()) lockUnnamedTransactions();
+    enter(allCopies(), "sqlite3_pagefold_one_init");
     if (!isWatching) watchAddons(extension, served), watchBuiltIn();
     isWatching = true;
   } catch (error) {
@@ -93,14 +93,14 @@ function load({ files, writers } = {}) {
 }
 
 function lockAllTransactions() {
-  if (!isLocal()) lockUnnamedTransactions();
+  if (!isLocal()) enter(allCopies(), "sqlite3_pagefold_lock_init");
   noteLocking();
 }
 
-function lockUnnamedTransactions() {
-  // Another copy of the extension may have come first, and then serves the connections.
+// Another copy of the extension may have come first, and then serves the connections.
+function allCopies() {
   const maps = existsSync(extension) ? readFileSync("/proc/self/maps", "utf8") : "";
-  enter(new Set([extension, ...(maps.match(/\/.*\/libpagefold\.so$/gm) ?? [])]), "sqlite3_pagefold_lock_init");
+  return new Set([extension, ...(maps.match(/\/.*\/libpagefold\.so$/gm) ?? [])]);
 }
 
 // As by `process.env = { ...process.env }`. Node's own turns each value into a string, and so does Jest's proxy.

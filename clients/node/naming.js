@@ -1,11 +1,10 @@
 // Requests share connections, so a write may join another's transaction and be told that it is saved. Such a transaction must
-// not lose a conflict. With `writers: "many"` the extension therefore gives the lock to every transaction that has no name, whatever
-// driver or text begins it. Only a wrapper that knows better gives one a name.
+// not lose a conflict. The extension therefore has `writers=one`, under which a write takes the lock, whatever driver or text began its
+// transaction. With `writers: "many"`, a wrapper names those transactions `concurrent` that it knows nobody can join.
 
 const { getEnvironmentData, setEnvironmentData } = require("node:worker_threads");
 
 const UNNAMED_BEGIN = /^\s*BEGIN(\s+(?:DEFERRED|IMMEDIATE))?(?:\s+TRANSACTION)?(?=\s*(;|$))/i;
-const PLAIN_BEGIN = /^\s*BEGIN(?!\s+(IMMEDIATE|EXCLUSIVE))[^;]*[;\s]*$/i;
 // What takes the place of a driver's usual busy timeout where all writers stand in one line.
 const WAIT_IN_LINE_MS = 30_000;
 
@@ -23,8 +22,8 @@ const hasManyWriters = () => process.env.PAGEFOLD_WRITERS === "many";
 
 /**
  * @param {string} sql One that does not start with an unnamed BEGIN stays as it is.
- * @param {"concurrent" | "yielding"} name
+ * @param {"concurrent" | "locked"} name
  */
 const named = (sql, name) => sql.replace(UNNAMED_BEGIN, `BEGIN$1 TRANSACTION ${name}`);
 
-module.exports = { PLAIN_BEGIN, UNNAMED_BEGIN, WAIT_IN_LINE_MS, hasManyWriters, isLocking, named, noteLocking };
+module.exports = { UNNAMED_BEGIN, WAIT_IN_LINE_MS, hasManyWriters, isLocking, named, noteLocking };

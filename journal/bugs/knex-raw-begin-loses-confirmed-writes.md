@@ -6,8 +6,8 @@
 
 **Cause.** A wrapper took the lock where it recognised such a transaction, and everything else ran without.
 
-**Fix.** The extension gives the lock to every transaction with no name, and a wrapper names only those that it knows to be safe. See [the design](../unnamed-takes-the-lock.md).
+**Fix.** Under Node the extension has `writers=one`, and a wrapper names only those that it knows to be safe. See [the design](../unnamed-takes-the-lock.md).
 
-**Test.** `node/joined.js`, a random sweep over drivers and ways to begin, which fails on 0.2.0.
+**Test.** `node/joined.js`, a random sweep over drivers and ways to begin, which fails on 0.2.0. `packages/node_sqlite_loses_write_after_long_read` and `packages/node_sqlite_loses_joined_write_by_uri` are from the independent test of a first fix.
 
-**Cost.** The transactions of `node:sqlite` and of `knex.raw` take turns.
+**Cost.** The transactions of `node:sqlite` and of `knex.raw` take turns, and so do lone writes with `RETURNING`.

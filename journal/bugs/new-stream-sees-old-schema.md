@@ -6,8 +6,8 @@
 
 **Cause.** A stream was handed a spare connection, and code guessed from each statement's first word whether that could be told from a new one.
 
-**Fix.** There are no spare connections. See [the design](../gateway-streams.md).
+**Fix.** A stream has a new connection, unless it is one `SELECT`. See [the design](../gateway-streams.md).
 
 **Test.** `gateway/stream_starts_as_new_connection`, a random sweep against a local file, which failed on 0.2.0.
 
-**Cost.** Each stream opens a connection and reads the schema. See [the design](../gateway-streams.md) for the figures.
+**Cost.** Each other stream opens a connection and reads the schema. See [the design](../gateway-streams.md) for the figures.

@@ -508,6 +508,14 @@ fn a_migration_leaves_foreign_keys_as_the_same_file_would_on_sqlite() {
         let before = file.text(rows);
         let expected = file.execute_batch(script).map_or((false, before), |()| (true, file.text(rows)));
         fs::write(pagefold.path("up.sql"), script).unwrap();
+        // With no choice it does the same, or asks for one and changes nothing.
+        let (other, before) = (format!("{name}-unchosen"), pagefold.open(&name).text(rows));
+        pagefold.open(&other).run(schema);
+        let result = pagefold.client(binary()).args(["sql", &other, "up.sql"]).output().unwrap();
+        let asks =
+            String::from_utf8_lossy(&[result.stdout, result.stderr].concat()).contains("--foreign-keys");
+        let unchosen = (result.status.success(), pagefold.open(&other).text(rows));
+        assert_eq!(unchosen, if asks { (false, before) } else { expected.clone() }, "{script}");
         let result =
             pagefold.client(binary()).args(["sql", &name, "up.sql", "--foreign-keys=off"]).output().unwrap();
         assert_eq!((result.status.success(), pagefold.open(&name).text(rows)), expected, "{script}");

@@ -14,7 +14,8 @@ use pagefold_tests::{binary, repository, skip};
 const SLOW_FOLDERS: [&str; 2] = ["cluster", "load"];
 
 /// What in a script or its name asks for another build, the variable that then names its folder, and what makes it.
-const BUILDS: [(&[&str], &str, &[&str]); 6] = [
+const BUILDS: [(&[&str], &str, &[&str]); 7] = [
+    (&["NEWEST_CLIENTS"], "NEWEST_CLIENTS", &["install-newest-clients"]),
     (&["PACKAGERS"], "PACKAGERS", &["install-packagers", "--with-helm"]),
     (&["PREVIOUS", "previous(", "old_extension/"], "PREVIOUS", &["build-previous-release"]),
     (&["SQLITE_WITH_DEBUG"], "SQLITE_WITH_DEBUG", &["build-sqlite", "3.44.0-debug"]),
@@ -157,7 +158,7 @@ fn build(builder: &[&str]) -> Result<String, &'static str> {
         return Err("this checkout lacks the history from which the previous release is built");
     }
     if done.status.code() == Some(NO_MICROMAMBA) {
-        return Err("there is no micromamba to install Helm");
+        return Err("there is no micromamba to install what it needs");
     }
     assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
     Ok(String::from_utf8(done.stdout).unwrap().trim_end().into())

@@ -35,6 +35,7 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 _PARAMETERS = ("at", "version", "staleness", "writers", "url", "token", "mode")
+_ENDED = "the transaction has ended unsaved inside its function; only what that has committed by itself since then is saved"
 _PARTLY_SAVED = "the function has gone on after its transaction ended unsaved, so only a part of its work is saved"
 
 load()
@@ -101,7 +102,7 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
                         raise sqlite3.OperationalError(_PARTLY_SAVED)
                     attempt.has_committed = True
             if fate.has_lost_any:
-                raise sqlite3.OperationalError(_attempt.ROLLED_BACK)
+                raise sqlite3.OperationalError(_ENDED if fate.may_have_saved else _attempt.ROLLED_BACK)
             if db.in_transaction:
                 db.execute("COMMIT")
             return result

@@ -18,7 +18,7 @@ _TO_SAVEPOINT = re.compile(r"\bTO\b", re.IGNORECASE)
 
 
 class Connection(_attempt.Connection):
-    #: How many of its transactions an error has rolled back.
+    #: How many of its transactions an error or the program has rolled back.
     times_undone = 0
     _ended_by: sqlite3.Error | None = None
     #: The program has been told that its commit has failed, or has begun by a savepoint and will send no `ROLLBACK`.
@@ -80,6 +80,7 @@ class Connection(_attempt.Connection):
         return getattr(self, "autocommit", None) is False
 
     def _before_rollback(self) -> None:
+        self.times_undone += super().in_transaction
         self._ended_by = None
         if self._is_always_open():
             self._is_exempt = False

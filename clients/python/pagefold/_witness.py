@@ -3,7 +3,6 @@
 import json
 import secrets
 import sqlite3
-from contextlib import suppress
 from typing import NamedTuple
 
 from . import _locking
@@ -14,16 +13,21 @@ _NUMBER = "PRAGMA pagefold_transaction"
 class Fate(NamedTuple):
     #: The function has committed something by itself.
     has_saved: bool
-    #: The transaction that it was given has ended unsaved.
+    #: The transaction that it was given has written, and has ended unsaved.
     has_lost_first: bool
     #: That one has, or a later one that had written.
     has_lost_any: bool
+    #: What it has committed after losing its first transaction can't be seen.
+    may_have_saved: bool = False
+
+
+_OPEN = Fate(has_saved=False, has_lost_first=False, has_lost_any=False)
 
 
 class _OnCluster:
     def __init__(self, db: sqlite3.Connection, number: str) -> None:
         self._db, self._number = db, number
-        self._before = self._commits()
+        self._before, self._changes = self._commits(), db.total_changes
 
     def _commits(self) -> int | None:
         """A closed connection does not say."""
@@ -32,7 +36,11 @@ class _OnCluster:
 
     def fate(self) -> Fate:
         unsaved = _locking.ask(self._db, f"{_NUMBER} = unsaved")
-        return Fate(self._commits() not in (self._before, None), unsaved in (self._number, None), unsaved != "false")
+        has_saved = self._commits() not in (self._before, None)
+        # The extension may not have heard the statement that followed a write.
+        has_ended = unsaved is not None and not (has_saved or self._db.in_transaction)
+        has_lost_rows = unsaved == "false" and has_ended and self._db.total_changes != self._changes
+        return Fate(has_saved, unsaved in (self._number, None), unsaved != "false" or has_lost_rows)
 
 
 class _OnFile:
@@ -45,11 +53,16 @@ class _OnFile:
         sqlite3.Cursor(db).execute("SAVEPOINT pagefold_function")
 
     def fate(self) -> Fate:
-        with suppress(sqlite3.Error):
+        try:
             sqlite3.Cursor(self._db).execute("RELEASE pagefold_function")
-            return Fate(has_saved=False, has_lost_first=False, has_lost_any=False)
+            return _OPEN
+        except sqlite3.Error as error:
+            # A write that has rows left is in the way, and will fail the commit too.
+            if getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_BUSY:
+                return _OPEN
         is_saved = str(_locking.ask(self._db, "PRAGMA temp.user_version")) == str(self._mark)
-        return Fate(is_saved, not is_saved, not is_saved or getattr(self._db, "times_undone", 0) != self._times_undone)
+        has_lost_later = getattr(self._db, "times_undone", 0) != self._times_undone
+        return Fate(is_saved, not is_saved, not is_saved or has_lost_later, may_have_saved=True)
 
 
 def of(db: sqlite3.Connection) -> _OnCluster | _OnFile:

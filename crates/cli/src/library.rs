@@ -134,14 +134,13 @@ impl Library {
     }
 }
 
-/// SQLite's action code, its two arguments, the database that it is in, and the trigger or view that it is for.
+/// SQLite's action code, its two arguments, and the database that it is in.
 #[derive(Clone, Copy)]
 pub struct Asked<'a> {
     pub action: c_int,
     pub first: Option<&'a str>,
     pub second: Option<&'a str>,
     pub schema: Option<&'a str>,
-    pub trigger: Option<&'a str>,
 }
 
 /// Answers with `SQLITE_OK`, `SQLITE_IGNORE` or `SQLITE_DENY`.
@@ -167,13 +166,13 @@ impl Connection<'_> {
             a: Text,
             b: Text,
             schema: Text,
-            trigger: Text,
+            _: Text,
         ) -> c_int {
             // SAFETY: the connection keeps the closure, and SQLite passes strings or null.
             let (authorize, texts) =
-                unsafe { (&*asked.cast::<Authorize>(), [text(a), text(b), text(schema), text(trigger)]) };
-            let [first, second, schema, trigger] = texts.each_ref().map(Option::as_deref);
-            authorize(Asked { action, first, second, schema, trigger })
+                unsafe { (&*asked.cast::<Authorize>(), [text(a), text(b), text(schema)]) };
+            let [first, second, schema] = texts.each_ref().map(Option::as_deref);
+            authorize(Asked { action, first, second, schema })
         }
         self.asked = authorize.map(Box::new);
         let (callback, asked) = match &self.asked {

@@ -16,7 +16,11 @@ from rig.script import TMP, verdict
 ACTIONS = ["", "ON DELETE CASCADE", "ON DELETE SET NULL ON UPDATE CASCADE", "ON DELETE RESTRICT"]
 ROWS = """INSERT INTO hosts VALUES (1, 0), (2, 0), (3, 0); INSERT INTO rooms VALUES (1, 1), (2, 2), (3, NULL);
     INSERT INTO fees VALUES (1, 1), (2, 2);"""
-TRIGGER = "CREATE TRIGGER logs AFTER INSERT ON fees BEGIN INSERT INTO log VALUES (new.id); END;"
+TRIGGERS = [
+    "CREATE TRIGGER logs AFTER INSERT ON fees BEGIN INSERT INTO log VALUES (new.id); END;",
+    "CREATE TRIGGER logs AFTER DELETE ON hosts BEGIN INSERT INTO log VALUES (old.id); END;",
+    "CREATE TRIGGER logs AFTER UPDATE ON hosts BEGIN INSERT INTO log VALUES (old.id); END;",
+]
 CHANGES = [
     "DELETE FROM hosts WHERE id = 2;",
     "DELETE FROM hosts WHERE id = 3;",
@@ -52,7 +56,7 @@ def try_step(number):
         "fees": f"id INTEGER PRIMARY KEY, up REFERENCES rooms {dice.choice(ACTIONS)}",
     }
     start = "".join(f"CREATE TABLE {it}({columns[it]});" for it in columns) + "CREATE TABLE log(id);" + ROWS
-    start += dice.choice(["", TRIGGER])
+    start += dice.choice(["", *TRIGGERS])
     rebuilt = [
         f"CREATE TABLE new({columns[it]}); INSERT INTO new SELECT * FROM {it}; DROP TABLE {it}; ALTER TABLE new RENAME TO {it};"
         for it in dice.sample(list(columns), dice.randint(1, 2))
@@ -68,7 +72,9 @@ def try_step(number):
             changes,
         ]
     )
-    expected = {"on": on_a_file(start, ON + step), "off": on_a_file(start, step.replace(ON, ""))}
+    # Drizzle means its OFF for all the tables that it rebuilds.
+    meant = step.replace(ON, "")
+    expected = {"on": on_a_file(start, ON + meant), "off": on_a_file(start, meant)}
     folder = Path(TMP, str(number))
     folder.mkdir()
     (folder / "1_step.sql").write_text(step)
@@ -79,11 +85,12 @@ def try_step(number):
         words = ["migrate", folder] if number % 2 else ["sql", folder / "1_step.sql"]
         done = pf(words[0], f"db{number}-{choice}", words[1], *(["--foreign-keys", choice] if choice else []))
         if done.returncode:
-            was_refused |= not choice
+            asks = "--foreign-keys" in done.stdout + done.stderr
+            was_refused |= asks
             # Later changes may hide what an earlier one has done to other rows.
             differs = expected["on"] != expected["off"] or not expected["on"] or step.count("DELETE FROM fees")
             may_fail = not expected[choice] if choice else differs
-            is_right = state(db) == before and may_fail and (choice or "--foreign-keys" in done.stdout + done.stderr)
+            is_right = state(db) == before and may_fail and (choice or not expected["off"] or asks)
         else:
             # A step that only fails half way with them on can't have been written for such a tool.
             rows = [expected[choice]] if choice else [expected["off"], expected["on"] or expected["off"]]

@@ -9,7 +9,7 @@ use crate::{install, node_with, serve_for_rivals, suite};
 
 fn packages() -> Option<PathBuf> {
     let status = Command::new(repository().join("scripts/install-newest-clients")).status().unwrap();
-    if status.code() == Some(3) {
+    if status.code() == Some(4) {
         skip("there is no micromamba to install the newest Python and Node");
         return None;
     }

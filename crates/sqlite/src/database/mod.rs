@@ -135,7 +135,7 @@ pub struct Database {
     pub transaction: u64,
     /// Whether a package wants to know of any that ends unsaved.
     pub is_watched: bool,
-    /// The first that has not been saved, of the one that was open then and the later ones that have written.
+    /// The first that has not been saved, of those that have written since then.
     pub unsaved_transaction: Option<u64>,
     backoff: Backoff,
     /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.

@@ -3,22 +3,35 @@
 //! Until the script or the operator has chosen, a statement runs only if it leaves the same rows either way.
 
 use std::collections::BTreeSet;
-use std::ffi::c_int;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
+use pagefold_callbacks::sql::is_any;
 use rusqlite::ffi;
 
 use super::{execute, explain, text};
-use crate::library::{Asked, Connection, Statement};
+use crate::library::{Asked, Connection};
 
-const HOW_TO_CHOOSE: &str = "say how its own tool runs it: --foreign-keys on for sqlx and Prisma, or --foreign-keys off for \
-    Alembic and Drizzle";
+const HOW_TO_CHOOSE: &str = "say how its own tool runs it: --foreign-keys on for sqlx, Prisma and Drizzle on better-sqlite3, or \
+    --foreign-keys off for Alembic and Drizzle on libSQL";
 
-/// Each key's table and columns. `acts` is whether deleting the parent's row changes the child's.
-const KEYS: &str = r#"SELECT t.name AS child, k."table" AS parent, k.on_delete NOT IN ('NO ACTION', 'RESTRICT') AS acts,
-        k.on_update NOT IN ('NO ACTION', 'RESTRICT') AS follows,
-        group_concat(format('"%w" NOT NULL', k."from"), ' AND ') AS is_set
-    FROM main.sqlite_schema t, pragma_foreign_key_list(t.name, 'main') k WHERE t.type = 'table' GROUP BY t.name, k.id"#;
+/// The fields of each [`Key`], as JSON.
+const KEYS: &str = r#"SELECT json_group_array(json(key)) FROM (
+    SELECT json_array(t.name, k."table", k.on_delete, k.on_update, group_concat(format('"%w" NOT NULL', k."from"), ' AND ')) AS key
+    FROM main.sqlite_schema t, pragma_foreign_key_list(t.name, 'main') k WHERE t.type = 'table' GROUP BY t.name, k.id)"#;
+
+#[derive(Clone, serde::Deserialize)]
+struct Key {
+    child: String,
+    parent: String,
+    on_delete: String,
+    on_update: String,
+    /// The condition that a row has a parent.
+    is_set: String,
+}
+
+fn acts(action: &str) -> bool {
+    !["NO ACTION", "RESTRICT"].contains(&action)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Choice {
@@ -31,45 +44,39 @@ pub enum Choice {
 pub struct Effects {
     setting: Option<String>,
     dropped: Option<String>,
-    /// Its deletions and updates that no trigger makes, after those of its own table.
-    knock_ons: BTreeSet<String>,
-    own: Option<(c_int, String)>,
 }
 
 impl Effects {
-    pub fn note(&mut self, Asked { action, first, second, trigger, .. }: Asked) {
-        let Some(name) = first.filter(|_| trigger.is_none()) else { return };
-        match action {
-            ffi::SQLITE_PRAGMA if name.eq_ignore_ascii_case("foreign_keys") => {
+    pub fn note(&mut self, Asked { action, first, second, .. }: Asked) {
+        match (action, first) {
+            (ffi::SQLITE_PRAGMA, Some(name)) if name.eq_ignore_ascii_case("foreign_keys") => {
                 self.setting = second.map(Into::into)
             }
-            ffi::SQLITE_DROP_TABLE => self.dropped = Some(name.into()),
-            ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {
-                let (_, own) = self.own.get_or_insert_with(|| (action, name.into()));
-                if action != ffi::SQLITE_INSERT && own != name {
-                    self.knock_ons.insert(name.into());
-                }
-            }
+            (ffi::SQLITE_DROP_TABLE, name) => self.dropped = name.map(Into::into),
             _ => {}
         }
     }
 }
 
+#[derive(Default)]
 pub struct ForeignKeys {
     chosen: Option<Choice>,
-    /// The script has turned them off, so its next `ON` only puts back this, which it found.
-    suspended: Option<Option<Choice>>,
+    /// The script's last word was `OFF`.
+    is_turned_off: bool,
+    /// The script has turned them off and on again. Drizzle goes on to rebuild more tables then, so no `DROP TABLE` may cascade.
+    spares_children: bool,
     /// What SQLite has been told.
     are_enforced: bool,
-    /// The tables whose parents were dropped with nothing chosen.
+    /// `None` if the schema may have changed.
+    keys: Option<Vec<Key>>,
+    /// The tables whose parents were dropped, and must be back by the commit.
     bereaved: BTreeSet<String>,
 }
 
 impl ForeignKeys {
     /// The connection must have them off.
     pub fn new(db: &Connection, chosen: Option<Choice>) -> anyhow::Result<Self> {
-        let (suspended, are_enforced, bereaved) = Default::default();
-        let mut this = Self { chosen, suspended, are_enforced, bereaved };
+        let mut this = Self { chosen, ..Self::default() };
         this.enforce(db, chosen == Some(Choice::On)).map(|()| this)
     }
 
@@ -84,59 +91,79 @@ impl ForeignKeys {
         Ok(())
     }
 
-    /// Whether it must run in a transaction, so that it can be refused afterwards.
-    pub fn will_check(&self, statement: &Statement) -> bool {
-        let is_change = |verb: &str| {
-            pagefold_callbacks::sql::is_any(
-                verb.as_bytes(),
-                &["insert", "update", "delete", "replace", "with"],
-            )
-        };
-        !self.are_chosen() && statement.writes() && text::code(&statement.sql()).next().is_some_and(is_change)
+    fn keys(&mut self, db: &Connection) -> anyhow::Result<&[Key]> {
+        if self.keys.is_none() {
+            self.keys = Some(serde_json::from_str(&db.text(KEYS).map_err(|error| explain(db, error))?)?);
+        }
+        Ok(self.keys.get_or_insert_default())
     }
 
-    /// Runs a statement by `work`, which returns what the authorizer has heard meanwhile.
+    /// Runs a statement by `work`. The script's own transactions are inside ours if it `is_nested`.
     pub fn run(
         &mut self,
         db: &Connection,
-        will_check: bool,
+        (sql, writes): (&str, bool),
         effects: &Effects,
-        work: impl FnOnce() -> anyhow::Result<Effects>,
+        is_nested: bool,
+        work: impl FnOnce() -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        if self.are_chosen() {
-            return work().map(drop);
+        let verb = text::code(sql).find(|it| *it != ";").unwrap_or_default().as_bytes();
+        if writes && is_any(verb, &["insert", "update", "delete", "replace", "with"]) {
+            if !self.are_chosen() && !self.keys(db)?.is_empty() {
+                return self.run_both_ways(db, sql, work);
+            }
+            return self.enforce(db, self.chosen == Some(Choice::On)).and_then(|()| work());
         }
-        self.enforce(db, will_check)?;
-        if !will_check {
-            effects.dropped.iter().try_for_each(|table| self.allow_drop(db, table))?;
-            return work().map(drop);
+        if !is_nested && is_any(verb, &["commit", "end", "release"]) {
+            self.check_children(db)?;
         }
-        // With them on, and no key acting or broken in the end, the rows are those that it would leave with them off.
-        db.execute("PRAGMA defer_foreign_keys = ON").map_err(|error| explain(db, error))?;
+        let dropped = effects.dropped.as_ref().filter(|_| !self.are_chosen() || self.spares_children);
+        dropped.map(|table| self.allow_drop(db, table)).transpose()?;
+        self.enforce(db, self.chosen == Some(Choice::On) && dropped.is_none())?;
+        self.keys = None;
+        work()
+    }
+
+    /// If no key acts and none is broken in the end, it leaves the same rows with them on as with them off.
+    fn run_both_ways(
+        &mut self,
+        db: &Connection,
+        sql: &str,
+        work: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let may_act = self.keys(db)?.iter().any(|key| acts(&key.on_delete) || acts(&key.on_update));
+        let is_alone = db.is_autocommit();
+        self.enforce(db, true)?;
+        is_alone.then(|| execute(db, "BEGIN IMMEDIATE")).transpose()?;
+        execute(db, "PRAGMA defer_foreign_keys = ON")?;
+        may_act.then(|| execute(db, "SAVEPOINT pagefold_keys")).transpose()?;
         let before = db.changes().1;
-        let prepared_again = work()?;
-        let (own, total) = db.changes();
-        if total - before == own {
-            return Ok(());
+        work()?;
+        let (own, between) = db.changes();
+        // Only a second run tells a key's changes from a trigger's.
+        if may_act && between - before != own {
+            ensure!(!db.has_violations(), depends("it fails for a row that has no parent"));
+            execute(db, "ROLLBACK TO pagefold_keys")?;
+            self.enforce(db, false)?;
+            let between_runs = db.changes().1;
+            execute(db, sql)?;
+            ensure!(db.changes().1 - between_runs == between - before, depends("it changes more rows"));
         }
-        let (tables, own) = (&effects.knock_ons | &prepared_again.knock_ons, effects.own.as_ref());
-        let is_suspect = |key: &Key| match own {
-            Some((_, table)) if *table == key.child => key.child.eq_ignore_ascii_case(&key.parent),
-            _ => tables.contains(&key.child),
-        };
-        match keys(db)?.into_iter().find(|key| (key.acts || key.follows) && is_suspect(key)) {
-            Some(Key { child, .. }) => Err(depends(format!("it changes rows of {child}"))),
-            None => Ok(()),
-        }
+        may_act.then(|| execute(db, "RELEASE pagefold_keys")).transpose()?;
+        is_alone.then(|| execute(db, "COMMIT")).transpose().map(drop)
     }
 
     fn allow_drop(&mut self, db: &Connection, table: &str) -> anyhow::Result<()> {
-        let is_child = |key: &Key| key.parent.eq_ignore_ascii_case(table) && key.child != table;
-        for Key { child, acts, is_set, .. } in keys(db)?.into_iter().filter(is_child) {
+        let is_child = |key: &&Key| key.parent.eq_ignore_ascii_case(table) && key.child != table;
+        for Key { child, on_delete, is_set, .. } in
+            Vec::from_iter(self.keys(db)?.iter().filter(is_child).cloned())
+        {
             let query =
                 format!(r#"SELECT 1 FROM main."{}" WHERE {is_set} LIMIT 1"#, child.replace('"', "\"\""));
             if !db.text(&query).map_err(|error| explain(db, error))?.is_empty() {
-                ensure!(!acts, depends(format!("dropping {table} changes rows of {child}")));
+                // Outside a transaction it would be saved before the table can be seen to be back.
+                let may_wait = self.spares_children || !acts(&on_delete) && !db.is_autocommit();
+                ensure!(may_wait, depends(&format!("dropping {table} fails, or changes rows of {child}")));
                 self.bereaved.insert(child);
             }
         }
@@ -150,7 +177,7 @@ impl ForeignKeys {
             ["FOREIGN KEY constraint", "foreign key mismatch"].iter().any(|it| words.starts_with(it))
                 || self.are_enforced && words.starts_with("no such table: main.");
         match is_of_keys && !self.are_chosen() {
-            true => depends(format!("it fails with \"{error}\"")),
+            true => depends(&format!("it fails with \"{error}\"")),
             false => error,
         }
     }
@@ -159,61 +186,48 @@ impl ForeignKeys {
     pub fn follow(&mut self, db: &Connection, effects: &Effects) -> anyhow::Result<()> {
         let Some(value) = &effects.setting else { return Ok(()) };
         self.check_changes(db)?;
-        self.chosen = match means_on(value)? {
-            true => self.suspended.take().unwrap_or(Some(Choice::On)),
-            false => {
-                self.suspended.get_or_insert(self.chosen);
-                Some(Choice::Off)
-            }
-        };
-        self.are_enforced = self.chosen == Some(Choice::On);
-        Ok(db.enforce_foreign_keys(self.are_enforced)?)
+        let is_on = means_on(value)?;
+        self.spares_children = std::mem::replace(&mut self.is_turned_off, !is_on) && is_on;
+        (self.chosen, self.are_enforced) = (Some(if is_on { Choice::On } else { Choice::Off }), is_on);
+        Ok(db.enforce_foreign_keys(is_on)?)
     }
 
-    /// Comes before a commit. Fails if what has run with nothing chosen has broken a key.
-    pub fn check_changes(&self, db: &Connection) -> anyhow::Result<()> {
+    /// Fails if what has run with nothing chosen has broken a key.
+    fn check_changes(&self, db: &Connection) -> anyhow::Result<()> {
         if self.are_chosen() {
             return Ok(());
         }
-        ensure!(!db.has_violations(), depends("it fails for a row that has no parent".into()));
+        ensure!(!db.has_violations(), depends("it fails for a row that has no parent"));
         execute(db, "PRAGMA defer_foreign_keys = OFF")
+    }
+
+    fn check_children(&mut self, db: &Connection) -> anyhow::Result<()> {
+        for child in std::mem::take(&mut self.bereaved) {
+            let query = format!(
+                "SELECT 1 FROM main.sqlite_schema t, pragma_foreign_key_check(t.name, 'main') WHERE t.name = '{}' LIMIT 1",
+                child.replace('\'', "''")
+            );
+            if !db.text(&query).map_err(|error| explain(db, error))?.is_empty() {
+                ensure!(self.are_chosen(), depends(&format!("it can't drop the parent of rows of {child}")));
+                bail!(
+                    "it drops a table, and leaves a row of {child} with no parent; delete such rows first, or put \
+                     PRAGMA foreign_keys = OFF before that DROP TABLE"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Comes at the script's end, by when a table that it rebuilds is back.
     pub fn finish(mut self, db: &Connection) -> anyhow::Result<()> {
         self.check_changes(db)?;
         self.enforce(db, false)?;
-        for child in &self.bereaved {
-            let query = format!(
-                "SELECT 1 FROM main.sqlite_schema t, pragma_foreign_key_check(t.name, 'main') WHERE t.name = '{}' LIMIT 1",
-                child.replace('\'', "''")
-            );
-            let orphan = db.text(&query).map_err(|error| explain(db, error))?;
-            ensure!(orphan.is_empty(), depends(format!("it fails for a row of {child} that has no parent")));
-        }
-        Ok(())
+        self.check_children(db)
     }
 }
 
-#[derive(serde::Deserialize)]
-struct Key {
-    child: String,
-    parent: String,
-    acts: bool,
-    follows: bool,
-    is_set: String,
-}
-
-fn keys(db: &Connection) -> anyhow::Result<Vec<Key>> {
-    let query = format!(
-        "SELECT json_group_array(json_array(child, parent, json(iif(acts, 'true', 'false')), json(iif(follows, 'true', 'false')), is_set))
-        FROM ({KEYS})"
-    );
-    Ok(serde_json::from_str(&db.text(&query).map_err(|error| explain(db, error))?)?)
-}
-
-fn depends(what: String) -> anyhow::Error {
-    anyhow!("with foreign keys on {what}, and with them off it does not; {HOW_TO_CHOOSE}")
+fn depends(what: &str) -> anyhow::Error {
+    anyhow!("it depends on foreign keys, since with them on {what}; {HOW_TO_CHOOSE}")
 }
 
 /// SQLite has its own ideas about values such as `1.5` and `256`.

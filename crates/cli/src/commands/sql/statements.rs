@@ -92,13 +92,8 @@ impl Script {
                 self.finish(db, statement)?;
             } else {
                 ensure_unused(&attachments, db, &statement)?;
-                let will_check = keys.will_check(&statement);
-                let is_alone = will_check && db.is_autocommit();
-                is_alone.then(|| execute(db, "BEGIN IMMEDIATE")).transpose()?;
-                keys.run(db, will_check, &effects, || {
-                    self.change(db, statement, changes).map(|()| shared.take().2)
-                })?;
-                is_alone.then(|| execute(db, "COMMIT")).transpose()?;
+                let sql = statement.sql();
+                keys.run(db, (&sql, writes), &effects, is_nested, || self.change(db, statement, changes))?;
                 nested
                     .iter_mut()
                     .try_for_each(|nested| nested.follow(db, &heard, writes, keys.are_chosen()))?;
