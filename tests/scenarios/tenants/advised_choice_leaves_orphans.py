@@ -1,4 +1,4 @@
-"""A custom step of Drizzle's leaves the rows of its own migrator on better-sqlite3, under the choice that the manual gives for that.
+"""A custom step of Drizzle's leaves the rows of its own migrator on better-sqlite3, under the choice in the manual.
 A step that says OFF, then ON, and then deletes, cascades whatever the choice.
 """
 
