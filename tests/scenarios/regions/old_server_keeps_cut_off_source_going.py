@@ -26,7 +26,7 @@ caught_up(following) or give_up(following.said())
 cut_off(old.address, new.address)
 done = say(follower.url, "promote", "--source-is-down")
 if done.returncode != 0:
-    # A tunnel that ends would let the old server go on, so nothing is attested of it. It must have stopped all the same.
+    # A source stores no term until its upgrade is complete, so nothing is attested. It must have stopped all the same.
     not CONTROL and "nothing is promoted" in done.stderr or give_up("no clear refusal: " + done.stderr)
     must(follower.url, "promote", "--source-is-down", "--accept-two-histories")
 # Or else it would fence the source, which this script must now reach.

@@ -201,7 +201,7 @@ fn a_clock_that_is_ahead_expires_no_history_that_only_the_backup_has() {
     });
     real.command(&["retention", "shop", "30d"]);
     real.command(&["gc", "shop"]);
-    wrong.command(&["recover", "--from", text(&packs_of(&real))]);
+    wrong.command(&["recover", "--from", text(&packs_of(&real)), "--accept-two-histories"]);
     wrong.command(&["backup", "--to", text(&backup)]);
     let new = recovered(text(&backup));
     assert_eq!(connect(&format!("{}&at={}", new.uri("shop"), old.time)).unwrap().version(), old.version);

@@ -351,12 +351,38 @@ impl Archive {
     /// Drops a database for good that only the pack store knows, unless it is held. Another cluster may still have it,
     /// so it is fenced, and its packs stay until they are released.
     pub async fn drop_lost(&self, id: DatabaseId) -> Result<(), Error> {
+        self.drop_lost_for(id, None).await
+    }
+
+    /// The same for a follower's lost copy that is held, if a `new` copy has all of its commits and its hold. Says whether it has.
+    pub async fn replace_held_copy(&self, lost: DatabaseId, new: &Checkpoint) -> Result<bool, Error> {
+        let store = self.pack_store();
+        let stored = Folder::list(store, lost).await?.read(store).await?.checkpoints;
+        let is_copy =
+            |it: &&Checkpoint| it.is_twin_of(new) && (it.mirrored_through().is_some() || it.is_tombstone());
+        let Some(old) = stored.first().filter(is_copy) else {
+            return Ok(false);
+        };
+        // A tombstone is from an earlier try.
+        let is_covered = old.is_tombstone()
+            || old.hold().is_some()
+                && new.hold() >= old.hold()
+                && new.continues(store, old).await? == crate::Has::Yes;
+        if is_covered {
+            self.drop_lost_for(lost, new.hold()).await?;
+        }
+        Ok(is_covered)
+    }
+
+    /// A hold is no obstacle if another copy is `held_until` as late.
+    async fn drop_lost_for(&self, id: DatabaseId, held_until: Option<Timestamp>) -> Result<(), Error> {
         let store = self.pack_store();
         let newest_unless_held = async || {
             let mut folder = Folder::list(store, id).await?;
             let found = folder.read(store).await?.checkpoints;
-            self.unless_held(found.iter().filter_map(Checkpoint::hold).max())?;
-            if let Some(until) = found.first().and_then(Checkpoint::running_hold) {
+            let is_uncovered = |until: &Timestamp| Some(*until) > held_until;
+            self.unless_held(found.iter().filter_map(Checkpoint::hold).max().filter(is_uncovered))?;
+            if let Some(until) = found.first().and_then(Checkpoint::running_hold).filter(is_uncovered) {
                 return Err(held(until));
             }
             Ok::<_, Error>((folder, found.into_iter().next()))

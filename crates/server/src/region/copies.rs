@@ -130,9 +130,22 @@ impl<'a> Copies<'a> {
         let ownership = self.record_of(id).await?;
         let checkpoint = self.archive.current_checkpoint(id, ownership.label()).await.map_err(refusal::of)?;
         if checkpoint.dropped().is_none() {
+            self.take_name_from_held(&ownership.listing, &checkpoint).await?;
             self.unless_taken(&ownership.listing).await?;
         }
         Recoveries::of(self.node).publish(id).await.map(drop)
+    }
+
+    /// No operator can drop a lost copy that is held. So it makes way for a new one that has all which the hold keeps.
+    async fn take_name_from_held(self, new: &Listing, checkpoint: &Checkpoint) -> Result<(), Refusal> {
+        if checkpoint.hold().is_some()
+            && let Some(named) = self.catalog.listed(&new.name).await?
+            && OwnershipRecord::of(self.groups, named).await?.is_none()
+            && self.archive.replace_held_copy(named, checkpoint).await.map_err(refusal::of)?
+        {
+            self.catalog.take_from_lost(&new.name, None).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn undrop_copy(self, id: DatabaseId) -> Result<(), Refusal> {
