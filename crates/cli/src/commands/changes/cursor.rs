@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use pagefold_client::feed::{Position, Start};
 use pagefold_client::{At, Name};
-use pagefold_format::{DatabaseId, Version};
+use pagefold_format::{DatabaseId, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -25,6 +25,8 @@ const SPARE_LINES: usize = 1000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Place {
     Snapshot,
+    /// All of its rows at this time, and then its commits.
+    Undropped(Timestamp),
     At(Start),
 }
 
@@ -32,6 +34,23 @@ impl Place {
     /// The last commit that has been dealt with.
     pub fn position(self) -> Option<Position> {
         if let Self::At(Start::After(position)) = self { Some(position) } else { None }
+    }
+
+    /// What to ask the database's owner for.
+    pub fn start(self) -> Start {
+        match self {
+            Self::Snapshot => Start::Moment(At::Latest),
+            Self::Undropped(time) => Start::Moment(At::Time(time)),
+            Self::At(start) => start,
+        }
+    }
+
+    /// The time up to which all has been dealt with.
+    pub fn time(self) -> Option<Timestamp> {
+        match self.start() {
+            Start::After(Position { time, .. }) | Start::Moment(At::Time(time)) => Some(time),
+            Start::Beginning | Start::Moment(At::Latest | At::Version(_)) => None,
+        }
     }
 }
 
@@ -57,10 +76,11 @@ impl Line {
         let (version, time) = match place {
             Some(Place::At(Start::After(Position { version, time }))) => (Some(version), Some(time)),
             Some(Place::At(Start::Moment(At::Version(version)))) => (Some(version), None),
-            Some(Place::At(Start::Moment(At::Time(time)))) => (None, Some(time)),
+            Some(Place::At(Start::Moment(At::Time(time))) | Place::Undropped(time)) => (None, Some(time)),
             _ => (None, None),
         };
-        let (snapshot, dropped) = (place == Some(Place::Snapshot), place.is_none());
+        let (snapshot, dropped) =
+            (matches!(place, Some(Place::Snapshot | Place::Undropped(_))), place.is_none());
         Self {
             database,
             version,
@@ -78,7 +98,11 @@ impl Line {
             (None, Some(time)) => Start::Moment(At::Time(time)),
             (None, None) => Start::Beginning,
         };
-        Ok((!self.dropped).then_some(if self.snapshot { Place::Snapshot } else { Place::At(start) }))
+        Ok((!self.dropped).then_some(match start {
+            Start::Moment(At::Time(time)) if self.snapshot => Place::Undropped(time),
+            _ if self.snapshot => Place::Snapshot,
+            _ => Place::At(start),
+        }))
     }
 }
 

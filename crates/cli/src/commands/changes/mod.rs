@@ -1,6 +1,7 @@
 //! `schedule` decides which database to ask, `fleet` runs the threads that do so, and `tail` turns one answer into `lines`.
 
 mod cursor;
+mod drops;
 mod fleet;
 mod lines;
 mod outlet;
@@ -14,10 +15,11 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use pagefold_client::feed::Start;
 use pagefold_client::{Admin, At, Listing};
-use pagefold_format::{Label, Timestamp};
+use pagefold_format::{Label, Timestamp, Version};
 use pagefold_inspect::Selection;
 
 use self::cursor::{Cursor, Place};
+use self::drops::Drops;
 use self::outlet::Outlet;
 use self::tail::Feed;
 use crate::options::{admin, check_moment, parse_moment_by};
@@ -63,7 +65,7 @@ pub fn run(
 ) -> anyhow::Result<()> {
     let began = Instant::now();
     let admin = admin()?;
-    let mut cursor = match &path {
+    let cursor = match &path {
         Some(path) => {
             Cursor::open(path).with_context(|| format!("cannot use {} as the cursor", path.display()))?
         }
@@ -73,37 +75,53 @@ pub fn run(
     let (date, waited, listings) = fleet::ask_first(follow, ask)?;
     let now = Timestamp(date.0.saturating_sub(waited.as_micros() as u64));
     let all = |place| vec![place; listings.len()];
-    let starts = match from.as_deref().map_or(Ok(At::Latest), |text| parse_moment_by(text, || Ok(now)))? {
-        _ if !cursor.is_new() => all(Place::At(Start::Beginning)),
-        _ if snapshot => all(Place::Snapshot),
-        At::Latest => from_now(&admin, &listings, now),
+    let moment = from.as_deref().map_or(Ok(At::Latest), |text| parse_moment_by(text, || Ok(now)))?;
+    let (starts, since) = match moment {
+        _ if !cursor.is_new() => (all(Place::At(Start::Beginning)), None),
+        _ if snapshot => (all(Place::Snapshot), None),
+        At::Latest => (from_now(&admin, &listings, now), None),
         At::Time(time) if !present::may_have_come(time, date) => {
             bail!("{} is in the future; the cluster's date is {}", output::time(time), output::time(date))
         }
-        from => all(Place::At(Start::Moment(from))),
+        At::Time(time) => (all(Place::At(Start::Moment(moment))), Some(time)),
+        At::Version(version) => {
+            (all(Place::At(Start::Moment(moment))), (version == Version(0)).then_some(Timestamp(0)))
+        }
     };
+    let ask = |since| fleet::ask_first(follow, || Drops::since(&admin, &pattern, &listings, since));
+    let drops = since.map(ask).transpose()?;
+    let selection = if table.is_empty() { Selection::Application } else { Selection::Named(table) };
+    let (cursor, out, (commits, has_checked_tables)) =
+        (Mutex::new(cursor), Outlet::open(), Default::default());
+    let feed =
+        Feed { admin, pattern, selection, subject, json, snapshot, cursor, out, commits, has_checked_tables };
+    // The cursor stays new until these are out, so a crash loses none.
+    for (name, drop) in drops.iter().flat_map(|it| &it.last) {
+        feed.print_dropped(name, drop.clone())?;
+    }
+    let dropped = drops.as_ref().map_or(0, |it| it.last.len());
+    if dropped > 0 {
+        output::complain(
+            "a dropped database's commits are shown only once `pagefold undrop` has brought it back",
+        );
+    }
+    let mut cursor = feed.cursor();
     for (listing, start) in listings.iter().zip(starts) {
         if cursor.place(&listing.name).is_none() {
+            let start = drops.as_ref().and_then(|it| it.place_if_back(listing)).unwrap_or(start);
             cursor.set(&listing.name, Some(start), Some(listing.id));
         }
     }
-    let names = Vec::from_iter(cursor.names().filter(|name| pattern.matches(name)).cloned());
-    ensure!(follow || !names.is_empty(), pattern.no_match());
+    let names = Vec::from_iter(cursor.names().filter(|name| feed.pattern.matches(name)).cloned());
+    ensure!(follow || !names.is_empty() || dropped > 0, feed.pattern.no_match());
     cursor.save()?;
+    drop(cursor);
     if !follow && !snapshot && from.is_none() && path.is_none() {
         output::complain(
             "it starts now, so there is nothing to show; pass --follow, or --from -1h for the last hour",
         );
     }
-    let selection = if table.is_empty() { Selection::Application } else { Selection::Named(table) };
-    let (cursor, out, (commits, has_checked_tables)) =
-        (Mutex::new(cursor), Outlet::open(), Default::default());
-    fleet::run(
-        Feed { admin, pattern, selection, subject, json, snapshot, cursor, out, commits, has_checked_tables },
-        names,
-        follow,
-        now,
-    )
+    fleet::run(feed, names, follow, now)
 }
 
 /// A server whose clock is behind would date its next commits before `now`, so each database starts no later than its head.

@@ -7,12 +7,13 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 
 use pagefold_client::feed::{Break, Commits, Position, Read, Start};
-use pagefold_client::{Action, Admin, At, Error, Inspector, Listing, LogPart, Name, Outcome, Snapshot};
+use pagefold_client::{Action, Admin, At, Error, Inspector, Listing, LogPart, Name, Snapshot};
 use pagefold_format::{Author, DatabaseId, Label, Timestamp, Version};
 use pagefold_inspect::{Selection, Steps, Unpacker};
 use serde_json::{Value, json};
 
 use super::cursor::{Cursor, Place};
+use super::drops::{self, Drop};
 use super::lines;
 use super::outlet::{Outlet, Spool};
 use crate::output;
@@ -77,8 +78,8 @@ impl Feed {
     /// Prints what one answer of a database's owner has. `None` if the database has been dropped.
     pub fn turn(&self, name: &Name, tail: Option<Box<Tail>>) -> anyhow::Result<Option<Reached>> {
         let mut place = self.cursor().place(name).unwrap_or(Place::At(Start::Beginning));
-        let ask = |mut tail: Box<Tail>, place| {
-            let start = if let Place::At(start) = place { start } else { Start::Moment(At::Latest) };
+        let ask = |mut tail: Box<Tail>, place: Place| {
+            let start = place.start();
             if let Some(ahead) = tail.ahead.take().filter(|it| start == Start::After(it.base.into())) {
                 return Ok((tail, Ok(ahead)));
             }
@@ -101,18 +102,30 @@ impl Feed {
         }
         let ((mut tail, mut answer), mut reason) = (answered?, "start");
         loop {
+            let id = tail.inspector.info().listing.id;
+            let is_another = self.cursor().id(name).is_some_and(|known| known != id);
             place = match answer {
+                // A time fits any database, so its owner can't tell.
+                _ if is_another
+                    && matches!(place.start(), Start::Moment(At::Time(_)))
+                    && self.print_drop(name, place)? =>
+                {
+                    Place::At(Start::Beginning)
+                }
                 Ok(commits) => {
-                    let (spare, snapshot) =
-                        (tail.inspector.duplicate(), (place == Place::Snapshot).then_some(reason));
+                    let snapshot = match place {
+                        Place::Snapshot => Some(reason),
+                        Place::Undropped(_) => self.subject.is_none().then_some("undrop"),
+                        Place::At(_) => None,
+                    };
+                    let spare = tail.inspector.duplicate();
                     return match self.print_and_read_ahead(name, tail, commits, snapshot) {
                         Err(error) if is_unreadable(&error) => self.pass_damage(name, spare, error).map(Some),
                         reached => reached.map(Some),
                     };
                 }
                 Err(broken)
-                    if self.may_be_another(name, place, broken, tail.inspector.info().listing.id)?
-                        && self.print_drop(name, place)? =>
+                    if self.may_be_another(name, place, broken, id)? && self.print_drop(name, place)? =>
                 {
                     Place::At(Start::Beginning)
                 }
@@ -293,17 +306,21 @@ impl Feed {
 
     /// Says whether the cluster has a record of a drop. A database that is merely absent may be lost, or in another cluster.
     fn print_drop(&self, name: &Name, place: Place) -> anyhow::Result<bool> {
-        let since = place.position().map_or(0, |position| position.time.0.saturating_sub(CLOCK_SKEW));
+        let since = place.time().map_or(0, |time| time.0.saturating_sub(CLOCK_SKEW));
         let drop = match self.last_action(name, "drop", since)? {
-            Some(drop) => Some((drop.time, json!(drop.subject))),
-            None => self.unlogged_drop(name, since)?.map(|time| (time, Value::Null)),
+            Some(drop) => Some((drop.time, drop.subject)),
+            None => self.unlogged_drop(name, since)?.map(|time| (time, None)),
         };
-        let Some((time, subject)) = drop else { return Ok(false) };
+        drop.map_or(Ok(false), |drop| self.print_dropped(name, drop).map(|()| true))
+    }
+
+    /// The cursor then forgets the name.
+    pub fn print_dropped(&self, name: &Name, (time, subject): Drop) -> anyhow::Result<()> {
         let (mut spool, time) = (Spool::new(), output::time(time));
         let heading = json!({"database": name, "version": null, "time": time, "subject": subject, "note": null, "dropped": true});
         lines::write(&mut spool.file, self.json, heading, None)?;
         spool.settle(true, None)?;
-        self.deliver(name, spool, None).map(|()| true)
+        self.deliver(name, spool, None)
     }
 
     /// A recovery keeps a drop, but may lose the end of the log.
@@ -312,20 +329,13 @@ impl Feed {
         if self.last_action(name, "replace", since)?.is_some() {
             return Ok(None);
         }
-        let dropped = match self.admin.list_dropped() {
-            Err(Error::Denied(_)) => return Ok(None),
-            listed => listed?.found.into_iter(),
-        };
+        let dropped = drops::listed(&self.admin)?.into_iter();
         Ok(dropped.filter(|it| it.listing.name == *name && it.at.0 >= since).map(|it| it.at).max())
     }
 
     fn last_action(&self, name: &Name, verb: &str, since: u64) -> anyhow::Result<Option<Action>> {
         let log = self.admin.action_log(Timestamp(since))?;
-        let is_meant = |it: &&Action| {
-            // That deletes one which had given up the name before.
-            let is_by_id = it.verb == "drop" && it.detail.starts_with("id ");
-            it.database == *name && it.verb == verb && !is_by_id && !matches!(it.outcome, Outcome::Refused(_))
-        };
+        let is_meant = |it: &&Action| it.database == *name && drops::may_have_done(it, verb);
         Ok(log.iter().flat_map(LogPart::actions).filter(is_meant).max_by_key(|it| it.time).cloned())
     }
 
