@@ -58,6 +58,11 @@ class Levels {
    * @type {WeakMap<object, Level>}
    */
   raw = new WeakMap();
+  /**
+   * A request's BEGIN through the data source, until it has answered.
+   * @type {WeakMap<object, Promise<unknown>>}
+   */
+  beginning = new WeakMap();
   /** A statement has been admitted, and has yet to run. */
   #isTaken = false;
   #lastRan = 0;

@@ -101,7 +101,7 @@ const runnerOfOneCaller = (Shared) =>
      * @param {[string, ...unknown[]]} args
      */
     async query(...args) {
-      const [before, begins] = [this.#line, BEGIN.test(args[0])];
+      const [before, begins] = [this.#line ?? this.#requestsBegin(), BEGIN.test(args[0])];
       // A subscriber's statement may be awaited by the one that it has heard of.
       if (!(before || begins) || currentScope().calls.some((it) => it.runner === this && it.isQuery && !it.isOver)) return this.#query(args);
       const sent = before ? before.then(() => this.#query(args)) : this.#query(args);
@@ -112,6 +112,12 @@ const runnerOfOneCaller = (Shared) =>
       } finally {
         if (this.#line === line) this.#line = undefined;
       }
+    }
+
+    /** The BEGIN that the running function under `retry` has under way, unless this is a subscriber that it awaits. */
+    #requestsBegin() {
+      const begin = this.#levels.beginning.get(currentRequest() ?? this);
+      return begin && !currentScope().calls.some((it) => it.isQuery && !it.isOver) ? begin : undefined;
     }
 
     /** @param {[string, ...unknown[]]} args */
@@ -261,6 +267,8 @@ const runnerOfOneCaller = (Shared) =>
     async #start(call, isolation) {
       if (isolation && !ISOLATION_LEVELS.includes(isolation)) throw new Error(`SQLite only supports ${ISOLATION_LEVELS.join(" and ")} isolation`);
       Object.assign(call, { hasStarted: true, lost: undefined });
+      const before = this.#requestsBegin();
+      if (before) await before;
       const [levels, own] = [this.#levels, this.#levelOf(call)];
       const around = homeOf(currentScope(), own);
       await this.#tell("BeforeTransactionStart", around, own);
@@ -360,4 +368,4 @@ const runnerOfOneCaller = (Shared) =>
     }
   };
 
-module.exports = { runnerOfOneCaller };
+module.exports = { BEGIN, runnerOfOneCaller };

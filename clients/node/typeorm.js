@@ -2,7 +2,8 @@
 
 const { currentScope, homeOf } = require("./callers");
 const { Levels } = require("./nesting");
-const { runnerOfOneCaller } = require("./runner");
+const { currentRequest } = require("./requests");
+const { BEGIN, runnerOfOneCaller } = require("./runner");
 
 const DRIVER = /[\\/]typeorm[\\/]driver[\\/]better-sqlite3[\\/]BetterSqlite3Driver\.js$/;
 // A manager's methods that begin a transaction, and end it.
@@ -37,6 +38,20 @@ function followCalls(managers, Runner) {
   }
 }
 
+/**
+ * A data source gives each statement a runner of its own, so those behind a BEGIN can find it only by their request.
+ * @param {any} sources The prototype of TypeORM's data sources.
+ */
+function followBegins(sources) {
+  const plain = sources.query;
+  sources.query = function (/** @type {[string, unknown?, unknown?]} */ ...args) {
+    const [sent, levels, request] = [plain.apply(this, args), connections.get(this.driver.databaseConnection), currentRequest()];
+    if (!levels || !request || args[2] || !BEGIN.test(args[0])) return sent;
+    levels.beginning.set(request, sent);
+    return sent.finally(() => levels.beginning.get(request) === sent && levels.beginning.delete(request));
+  };
+}
+
 /** @param {any} drivers The prototype of TypeORM's drivers for better-sqlite3. */
 function adopt(drivers) {
   if (!drivers || wrapped.has(drivers)) return;
@@ -55,6 +70,8 @@ function adopt(drivers) {
     const managers = Object.getPrototypeOf((this.dataSource ?? this.connection).createEntityManager());
     const Runner = connections.has(this.databaseConnection) && this.createQueryRunner().constructor;
     if (Runner && !wrapped.has(managers)) wrapped.add(managers), followCalls(managers, Runner);
+    const sources = Object.getPrototypeOf(this.dataSource ?? this.connection);
+    if (Runner && !wrapped.has(sources)) wrapped.add(sources), followBegins(sources);
     return afterConnect.call(this);
   };
 }

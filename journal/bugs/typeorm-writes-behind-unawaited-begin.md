@@ -1,0 +1,13 @@
+# TypeORM's statements missed a BEGIN that was not awaited
+
+**Found by** a review.
+
+**How it showed.** Under `retry`, statements that were sent through the data source before its `query("BEGIN")` had answered ran outside that transaction, or were busy after 10 s.
+
+**Cause.** Only a runner's own statements waited for its `BEGIN`, and the data source makes a runner for each statement.
+
+**Fix.** All of the function's statements and nested transactions wait for that `BEGIN`, and fail if it does.
+
+**Test.** `tests/scenarios/packages/typeorm_writes_behind_unawaited_begin.py`.
+
+**Cost.** None.
