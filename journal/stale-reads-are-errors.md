@@ -25,14 +25,25 @@ older than the function's. A function that has made such a query commits writes 
 - **Send the second connection's query on the function's connection too,** so that the commit validates it. Not built: it doubles each query, and conflicts with the second
   connection's own writes.
 
-Django's `iterator()` still has its rows put aside, since on PostgreSQL it loses the same update.
-
 A wrong guess: a connection to the past would fail the version check, though copying a row from yesterday is ordinary. It is exempt. A pool's proxy was also taken for a second
 connection to itself, and gave its lock to itself. That had been harmless until the commit asked for the lock.
 
+## Loops
+
+Django's `iterator()` has its rows put aside at the loop's first write. That was first left unguarded, since PostgreSQL loses the same update. But a local file does not.
+
+| option | outcome |
+| --- | --- |
+| Keep the query open. | Not chosen. The loop is then busy after any commit to a page that it has read, and is left half done. |
+| Hold the lock for the whole loop, as a local file does. | Not built. Each save's commit ends the lock, and a long loop would keep every writer out. |
+| Run the query again after each foreign commit, and compare. | Not built. It takes quadratic time on a busy database, and the loop's own writes change the answer. |
+| Have `save()` compare the columns that it writes with what the query gave. | Chosen. The update names the values that were compared, so it needs no transaction. |
+
+That leaves a write which the program itself computes from an old row, as by `update(n=row.n + 1)`.
+
 ## What is left
 
-A plain `sqlite3` connection, a repeatable function's threads and an object that an ORM has kept are not seen. A fault that takes the lock after the check needs no care here, since the commit of a
+A plain `sqlite3` connection and an object that an ORM has kept are not seen. A fault that takes the lock after the check needs no care here, since the commit of a
 holder that has lost its lock is busy if anyone else has committed.
 
 `_ended.py` was expected to be needless once the extension kept a failed transaction failed. Without it, 84 of the packages' 86 scripts passed on Python 3.15. The other two saved
@@ -45,6 +56,7 @@ half of a transaction that the program had itself interrupted, which the extensi
 | A function reads through a pool's thread, which keeps a scoped session. | Three confirmed sales left a stock of 99, and 97 on a local file. The thread's snapshot was the first call's. | The thread's query meets the same check of its version. |
 | In Node, a query on the second connection beside an iterator of either, or in an SQL function. | All three were "busy executing a query", and had worked on aebd363. better-sqlite3 allows no `db.pragma` there. | The function's version is noted as it is called, and the other is asked by a prepared statement. |
 
-A thread's read does not forbid a commit without the lock, as the function's own does. A thread that only logs would then fail the function at random.
+A thread's read has a repeatable function begin again under the lock. If it can't, the commit is refused only if the function has waited for a thread, since one that only logs
+would otherwise fail it at random.
 
 Two scripts had lost their check of rows that are put aside, in several batches and with values that can't be pickled. Django's cursor still does that, and `commands.py` now checks it.

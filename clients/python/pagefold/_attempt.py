@@ -70,6 +70,7 @@ class Attempt:
         self._thread = threading.get_native_id()
         self._usual_wait_ms = self._changes = 0
         self._has_read_beside = False
+        self._header: list[str | None] = []
 
     def begin_statement(self, db: sqlite3.Connection) -> str:
         """What begins its transaction on `db`."""
@@ -124,11 +125,11 @@ class Attempt:
         self.was_called = self._is_calling = True
         self._has_effects |= not self.is_repeatable
         self._changes = getattr(self.db, "total_changes", 0)
+        self.helpers.connection = self.db
         if self.db is not None and self._offers_lock:
-            self.helpers.connection = self.db
             self.helpers.offer = int(_locking.ask(self.db, _OFFER) or 0)
             self.helpers.database = _locking.ask(self.db, "PRAGMA pagefold_database")
-            self.helpers.version = _version(self.db)
+            self.helpers.version, self._header = _version(self.db), _header(self.db)
         try:
             result = work()
         finally:
@@ -148,9 +149,20 @@ class Attempt:
             return False
         return _locking.share_database(self.db, db)
 
+    def note_threads_reads(self) -> None:
+        """Without the lock, what its threads have read is as unguarded as what it has read itself on a second connection."""
+        if self.db is None or self.has_lock or not self.helpers.have_read:
+            return
+        if _locking.ask(self.db, "PRAGMA pagefold_database") in self.helpers.have_read - {None}:
+            self._whole.looks_beside = True
+            # One that only logs, and that nobody waits for, must not fail a function that can't begin again.
+            self._has_read_beside |= self.helpers.was_awaited
+
     def check_guarded(self) -> None:
         """A commit is not validated against what a second connection has read. Only the lock keeps that true."""
-        if self.db is None or not self._has_read_beside or self.db.total_changes == self._changes:
+        if self.db is None or not self._has_read_beside:
+            return
+        if self.db.total_changes == self._changes and (not self._header or _header(self.db) == self._header):
             return
         # A connection learns that its lock has given way as its next statement starts. That is busy if a fault has taken it.
         sqlite3.Cursor(self.db).execute("SELECT 1").close()
@@ -275,15 +287,21 @@ def check_read(db: sqlite3.Connection, sql: str) -> None:
     """Comes between a statement and its rows. The lock guards those of a second connection only if they are up to date."""
     for attempt in _attempts():
         if attempt.db is not None and attempt.db is not db and _READS_ROWS.match(sql) and attempt.is_beside(db):
-            attempt._has_read_beside = True
+            attempt._has_read_beside, attempt._header = True, attempt._header or _header(db)
             if attempt.has_lock and _version(db) < _version(attempt.db):
                 raise sqlite3.ProgrammingError(_OLDER_SNAPSHOT)
     # A pool's thread may keep a session from one job to the next.
     for helpers in _threads.joined():
-        is_other = helpers.version and helpers.connection is not db and not getattr(db, "opens_past", False)
-        is_beside = is_other and _READS_ROWS.match(sql) and helpers.database == _locking.ask(db, "PRAGMA pagefold_database")
-        if is_beside and _version(db) < helpers.version:
+        if helpers.connection is db or getattr(db, "opens_past", False) or not _READS_ROWS.match(sql):
+            continue
+        helpers.have_read.add(database := _locking.ask(db, "PRAGMA pagefold_database"))
+        if helpers.version and helpers.database == database and _version(db) < helpers.version:
             raise sqlite3.ProgrammingError(_OLDER_SNAPSHOT)
+
+
+def _header(db: sqlite3.Connection) -> list[str | None]:
+    """What a write can change without changing a row."""
+    return [_locking.ask(db, f"PRAGMA {it}") for it in ("schema_version", "user_version", "application_id")]
 
 
 def _version(db: sqlite3.Connection) -> int:
@@ -292,6 +310,8 @@ def _version(db: sqlite3.Connection) -> int:
 
 def before_commit(db: sqlite3.Connection | None) -> None:
     own = [it for it in _attempts() if it.db is db and not it.has_committed]
+    for attempt in own:
+        attempt.note_threads_reads()
     _lock([it for it in own if it._whole.looks_beside])
     for attempt in own:
         attempt.check_guarded()

@@ -21,6 +21,7 @@ from ._locking import COMMENTS
 _SETS_FOREIGN_KEYS = re.compile(COMMENTS + r"PRAGMA\W+(\w+\W+)?foreign_keys\b[^=(]*[=(]", re.IGNORECASE)
 _STANDS_ALONE = re.compile(COMMENTS + r"(BEGIN\b|VACUUM\b|PRAGMA\W+(\w+\W+)?synchronous\b[^=(]*[=(])", re.IGNORECASE)
 _BEGINS_ON_A_FILE = re.compile(COMMENTS + r"(BEGIN|INSERT|UPDATE|DELETE|REPLACE|SAVEPOINT)\b", re.IGNORECASE)
+_FROM_THE_CLUSTER = (sqlite3.SQLITE_AUTH, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
 
 
 @dataclass
@@ -38,6 +39,10 @@ class _Transaction:
     was_open: bool = False
     #: The error that has rolled that back.
     ended_by: BaseException | None = None
+    has_begun: bool = False
+    #: Its statement and parameters, while it has sent no other, and whether that has been seen to give no row.
+    only_query: tuple[str, object] | None = None
+    has_found_nothing: bool = False
 
 
 _transactions: dict[sqlite3.Connection, _Transaction] = {}
@@ -70,6 +75,21 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
     return sql
 
 
+def _note_query(db: sqlite3.Connection, query: tuple[str, object] | None) -> None:
+    """A session that only polls gets a new snapshot each time, as on a local file. It knows nothing from the old one."""
+    if not (transaction := _transactions.get(db)):
+        return
+    is_repeat = transaction.has_found_nothing and query == transaction.only_query
+    is_free = transaction.is_early and not (transaction.is_block or transaction.has_written or transaction.name)
+    transaction.only_query = query if is_repeat or not transaction.has_begun else None
+    transaction.has_begun, transaction.has_found_nothing = True, False
+    if is_repeat and is_free and db.in_transaction and not (_attempt.current() or _locking.keeps_writers_out(db)):
+        _commit(db)
+        # With the lock, it would keep all writers out between any two polls.
+        with _locking.naming("concurrent"):
+            _locking.begin(db, may_only_read=True)
+
+
 def _changes_foreign_keys(db: sqlite3.Connection, sql: str) -> bool:
     if not (setting := _SETS_FOREIGN_KEYS.match(sql)):
         return False
@@ -95,13 +115,42 @@ def _end(db: sqlite3.Connection) -> None:
 class _Cursor(sqlite3.Cursor):
     """A program can also go past SQLAlchemy, to the driver's own connection."""
 
+    #: Its query, until it is known whether that has a row.
+    _query: tuple[str, object] | None = None
+
     def execute(self, sql: str, parameters: Any = (), /) -> Self:
+        # Any other kind of parameters could change, or not be comparable.
+        is_plain = isinstance(parameters, tuple) and all(isinstance(it, str | bytes | int | float | None) for it in parameters)
+        self._query = (sql, parameters) if is_plain else None
+        _note_query(self.connection, self._query)
         super().execute(_prepare(self.connection, sql), parameters)
         _attempt.check_read(self.connection, sql)
         return self
 
     def executemany(self, sql: str, parameters: Any, /) -> Self:
+        _note_query(self.connection, None)
         return super().executemany(_prepare(self.connection, sql), parameters)
+
+    def _note_rows(self, are_any: bool) -> None:
+        if self._query and (transaction := _transactions.get(self.connection)) and transaction.only_query is self._query:
+            transaction.has_found_nothing = not are_any
+        self._query = None
+
+    def __next__(self) -> Any:
+        self._query = None
+        return super().__next__()
+
+    def fetchone(self) -> Any:
+        self._note_rows((row := super().fetchone()) is not None)
+        return row
+
+    def fetchmany(self, size: int | None = None) -> list[Any]:
+        self._query = None
+        return super().fetchmany(self.arraysize if size is None else size)
+
+    def fetchall(self) -> list[Any]:
+        self._note_rows(bool(rows := super().fetchall()))
+        return rows
 
 
 class _Connection(_attempt.Connection):
@@ -183,16 +232,12 @@ class Dialect(SQLiteDialect_pysqlite):
         return super().connect(*arguments, **{"timeout": _locking.default_timeout(), **options})
 
     def is_disconnect(self, e: Any, connection: Any, cursor: Any) -> bool:
-        """A connection keeps the token that it was opened with, unless that is in a file. A new one may get a better.
-
-        SQLAlchemy asks this of every error, so it is also where one is noticed that has ended the transaction.
-        """
+        """SQLAlchemy asks this of every error, so it is also where one is noticed that has ended the transaction."""
         transaction = _transactions.get(db := unwrap(connection))
         with suppress(sqlite3.ProgrammingError):
             if transaction and transaction.was_open and not db.in_transaction:
                 transaction.ended_by = transaction.ended_by or e
-        is_denied = _attempt.code_of(e) == sqlite3.SQLITE_AUTH
-        if is_denied and connection is not None and _locking.is_denied(unwrap(connection)):
+        if _attempt.code_of(e) in _FROM_THE_CLUSTER and connection is not None and _locking.is_spent(unwrap(connection)):
             return True
         return super().is_disconnect(e, connection, cursor)
 

@@ -30,6 +30,7 @@ _NO_WRITE = re.compile(
     re.IGNORECASE | re.DOTALL,
 )
 _UNNAMED_BEGIN = re.compile(r"\s*BEGIN(\s+(DEFERRED|IMMEDIATE))?(\s+TRANSACTION)?[\s;]*$", re.IGNORECASE)
+_SPENT = re.compile("^the token |^there is no database named |open it again$")
 
 _NOTICE = (
     "Pagefold: %s runs nothing again. Every transaction of this process takes the database's lock instead, so it can't lose a "
@@ -195,6 +196,11 @@ def has_lock(db: sqlite3.Connection) -> bool:
     return db in _holders and _holders[db].has_lock
 
 
+def keeps_writers_out(db: sqlite3.Connection) -> bool:
+    """Whether it has the lock, and has not let that go for having only read."""
+    return has_lock(db) and time.monotonic() < _holders[db].until
+
+
 def busy(reason: str) -> sqlite3.OperationalError:
     error = sqlite3.OperationalError("database is locked")
     error.sqlite_errorcode, error.sqlite_errorname = sqlite3.SQLITE_BUSY, "SQLITE_BUSY"
@@ -307,9 +313,12 @@ def ask(db: sqlite3.Connection, pragma: str) -> str | None:
     return None
 
 
-def is_denied(db: sqlite3.Connection) -> bool:
-    """Whether the connection's last failure was for its token. An authorizer's refusals have the same code."""
-    return (ask(db, "PRAGMA pagefold_error") or "").startswith("the token ")
+def is_spent(db: sqlite3.Connection) -> bool:
+    """Whether the connection's last failure would stay with it, where a new one may work.
+
+    It keeps the database that it was opened on, whichever has the name now, and its token, unless that is in a file.
+    """
+    return bool(_SPENT.search(ask(db, "PRAGMA pagefold_error") or ""))
 
 
 def spool(read: Callable[[int], bytes], length: float = math.inf) -> IO[bytes]:

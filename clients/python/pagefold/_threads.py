@@ -28,7 +28,9 @@ class Helpers:
         #: What the attempt reads under its lock.
         self.version = 0
         #: The function waits for a thread, and so perhaps for one of these.
-        self.is_awaited = self.is_starting = False
+        self.is_awaited = self.is_starting = self.was_awaited = False
+        #: The databases whose present they have read.
+        self.have_read: set[str | None] = set()
 
     def have_saved_nothing(self) -> bool:
         deadline = time.monotonic() + _SETTLING
@@ -94,6 +96,7 @@ def follow(under_way: Callable[[], list[Helpers]], count_commits: Callable[[], N
             own = under_way()
             for helpers in own:
                 helpers.is_awaited = not helpers.is_starting
+                helpers.was_awaited |= helpers.is_awaited
             try:
                 return plain_wait(*arguments, **options)
             finally:

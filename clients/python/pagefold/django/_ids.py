@@ -12,6 +12,8 @@ from django.dispatch import receiver
 
 from pagefold import _local
 
+from . import _testing
+
 #: They are ours, and not for `sqlite3.connect`.
 OPTIONS = ("ids", "exact_ids")
 
@@ -63,6 +65,9 @@ def _apply(using: str, **_: object) -> None:
     connection = connections[using]
     options = connection.settings_dict["OPTIONS"]
     if not _is_ours(connection) or options.keys().isdisjoint(OPTIONS) or _local.FOLDER:
+        return
+    # Tests may run on a file.
+    if "vfs=pagefold" not in _testing.uri(connection):
         return
     tables = _exact_tables(options)
     # One that has yet to be renamed would lose its exact ids.
