@@ -43,7 +43,11 @@ That leaves a write which the program itself computes from an old row, as by `up
 
 ## What is left
 
-A plain `sqlite3` connection and an object that an ORM has kept are not seen. A fault that takes the lock after the check needs no care here, since the commit of a
+A plain `sqlite3` connection is seen only as it takes a snapshot: the extension notes the database for each thread, and a repeatable function then begins again under the lock.
+That can't tell a read from a write, so it never refuses a function that can't begin again. Nor does it see a snapshot that was open before the call, which loses the same
+update on a local file in WAL mode, or an object that an ORM has kept, which loses it on any database.
+
+A fault that takes the lock after the check needs no care here, since the commit of a
 holder that has lost its lock is busy if anyone else has committed.
 
 `_ended.py` was expected to be needless once the extension kept a failed transaction failed. Without it, 84 of the packages' 86 scripts passed on Python 3.15. The other two saved

@@ -2,12 +2,13 @@
 
 **Found by** a review, and then shown by an independent tester.
 
-**How it showed.** A repeatable function read the stock in a pool's thread, and recorded a sale although another writer had cleared the stock meanwhile.
+**How it showed.** A repeatable function read the stock in a pool's thread or on a plain `sqlite3` connection, and recorded a sale although another writer had cleared the stock meanwhile.
 
-**Cause.** A commit is validated only against its own connection's reads, and a thread's were not noted.
+**Cause.** A commit is validated only against its own connection's reads, and these were not noted.
 
-**Fix.** The function begins again under the lock. If it can't, and has waited for a thread that read, its own writes are refused.
+**Fix.** The extension tells the package of each snapshot that a thread takes, and the function begins again under the lock.
+If it can't, and has waited for a thread that read, its own writes are refused.
 
-**Test.** `tests/scenarios/packages/function_saves_what_its_thread_read.py`.
+**Test.** `tests/scenarios/packages/function_saves_what_its_thread_read.py`, and `function_saves_what_plain_connection_read.py` beside it.
 
 **Cost.** Such a function is called once more, and takes turns with other writers.

@@ -16,7 +16,7 @@ from types import CoroutineType, GeneratorType
 from typing import Any, TypeVar
 
 from . import _bound, _locking, _threads
-from ._load import take_commits
+from ._load import ANY_DATABASE, take_commits, take_reads
 
 T = TypeVar("T")
 
@@ -122,7 +122,7 @@ class Attempt:
     def call(self, work: Callable[[], T]) -> T:
         """Calls the function. The commit must come next."""
         self._whole.note_progress()
-        self.was_called = self._is_calling = True
+        self.was_called = True
         self._has_effects |= not self.is_repeatable
         self._changes = getattr(self.db, "total_changes", 0)
         self.helpers.connection = self.db
@@ -130,9 +130,13 @@ class Attempt:
             self.helpers.offer = int(_locking.ask(self.db, _OFFER) or 0)
             self.helpers.database = _locking.ask(self.db, "PRAGMA pagefold_database")
             self.helpers.version, self._header = _version(self.db), _header(self.db)
+        # Its own snapshot has been taken by now.
+        _count_reads()
+        self._is_calling = True
         try:
             result = work()
         finally:
+            _count_reads()
             self._is_calling = False
         if isinstance(result, CoroutineType | GeneratorType):
             result.close()
@@ -149,11 +153,14 @@ class Attempt:
             return False
         return _locking.share_database(self.db, db)
 
-    def note_threads_reads(self) -> None:
-        """Without the lock, what its threads have read is as unguarded as what it has read itself on a second connection."""
-        if self.db is None or self.has_lock or not self.helpers.have_read:
+    def note_other_reads(self) -> None:
+        """Without the lock, nothing guards what its threads, or connections that are not ours, have read."""
+        if self.db is None or self.has_lock or not (self.helpers.have_read or self.helpers.have_seen):
             return
-        if _locking.ask(self.db, "PRAGMA pagefold_database") in self.helpers.have_read - {None}:
+        if not (database := _locking.ask(self.db, "PRAGMA pagefold_database")):
+            return
+        self._whole.looks_beside |= not self.helpers.have_seen.isdisjoint((database, ANY_DATABASE))
+        if database in self.helpers.have_read:
             self._whole.looks_beside = True
             # One that only logs, and that nobody waits for, must not fail a function that can't begin again.
             self._has_read_beside |= self.helpers.was_awaited
@@ -214,9 +221,18 @@ def current() -> Attempt | None:
 
 def _count_commits() -> None:
     """Keeps each attempt that may have saved something on another connection from being repeated."""
+    _count_reads()
     if take_commits():
         thread = threading.get_native_id()
         _note_saved([*_attempts(), *(it for it in _under_way.copy() if it._thread == thread)])
+
+
+def _count_reads() -> None:
+    if databases := take_reads():
+        thread = threading.get_native_id()
+        calling = [it.helpers for it in _under_way.copy() if it._thread == thread and it._is_calling]
+        for helpers in (*calling, *_threads.joined()):
+            helpers.have_seen |= databases
 
 
 def _note_saved(attempts: list[Attempt]) -> None:
@@ -311,7 +327,7 @@ def _version(db: sqlite3.Connection) -> int:
 def before_commit(db: sqlite3.Connection | None) -> None:
     own = [it for it in _attempts() if it.db is db and not it.has_committed]
     for attempt in own:
-        attempt.note_threads_reads()
+        attempt.note_other_reads()
     _lock([it for it in own if it._whole.looks_beside])
     for attempt in own:
         attempt.check_guarded()

@@ -8,11 +8,14 @@ import sqlite3
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any
 
 from . import _local
 
 #: The path of libpagefold.so, for other bindings such as apsw.
 EXTENSION = str(Path(__file__).with_name("libpagefold.so"))
+#: Among the answers of `take_reads`, it stands for all.
+ANY_DATABASE = "f" * 16
 
 
 _MISSING = (
@@ -69,6 +72,24 @@ def work_for(offers: list[int]) -> None:
     with suppress(RuntimeError):
         for function in _in_each_copy("pagefold_work_for"):
             function(*map(ctypes.c_uint64, [0, 0, 0, 0, *offers][-4:]))
+
+
+def take_reads() -> set[str]:
+    """The databases of which this thread has taken a snapshot since it last asked. An older copy of the extension names none."""
+    ids: set[int] = set()
+    for function in _read_takers():
+        ids.update(iter(function, 0))
+    return {f"{it:016x}" for it in ids}
+
+
+@functools.cache
+def _read_takers() -> list[Any]:
+    with suppress(RuntimeError):
+        functions: list[Any] = _in_each_copy("pagefold_take_read")
+        for function in functions:
+            function.restype = ctypes.c_uint64
+        return functions
+    return []
 
 
 def take_commits() -> int:

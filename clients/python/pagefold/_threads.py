@@ -31,6 +31,8 @@ class Helpers:
         self.is_awaited = self.is_starting = self.was_awaited = False
         #: The databases whose present they have read.
         self.have_read: set[str | None] = set()
+        #: Those of which they or the function have taken a snapshot, on any connection, whether to read or to write.
+        self.have_seen: set[str] = set()
 
     def have_saved_nothing(self) -> bool:
         deadline = time.monotonic() + _SETTLING

@@ -570,6 +570,11 @@ impl Connection {
         self.session.remote.note = note;
     }
 
+    /// Whether it was opened at a time or a version.
+    pub fn is_in_past(&self) -> bool {
+        self.fixed
+    }
+
     /// Whether writes are refused.
     pub fn is_read_only(&self) -> bool {
         self.read_only

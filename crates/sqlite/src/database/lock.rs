@@ -45,6 +45,9 @@ impl Database {
         if !self.machine.is_locked() {
             self.begin()?;
             self.machine.note_lock(ffi::LOCK_SHARED);
+            if !self.connection.is_in_past() {
+                crate::unreported::note_read(self.connection.database());
+            }
         }
         if level >= ffi::LOCK_RESERVED && !self.machine.is_writing() {
             if self.named() == Named::ReadOnly {

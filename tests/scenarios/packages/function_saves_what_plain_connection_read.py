@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-"""A repeatable function commits by what it has read on a plain `sqlite3` connection, though another has changed that.
+"""A repeatable function committed by what it had read on a plain `sqlite3` connection, though another had changed that.
 
-A local file keeps that other writer out. Cause: the package does not see that connection's queries, and the extension does not
-say which connections a thread has read on. See journal/stale-reads-are-errors.md.
+A local file keeps that other writer out.
 
 Control: the function reads on its own connection.
 """
