@@ -5,7 +5,8 @@
 //! record or by its head. Nobody can have built on such a gap, since no server opens a database that has one.
 //!
 //! A copy may be of a history that an operator has given up, which had other commits under the same versions. So
-//! what follows the gap must have a [`Link`] to the last of the records. The copy's earlier ones are that one's past.
+//! what follows the gap must have a [`Link`] to the last of the records. The copy's earlier ones are that one's past. A record of
+//! format 4 has no link. It proves as much if the copy has that very record, with its time and all its changes.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -23,6 +24,13 @@ use crate::{Error, log};
 const BATCH: usize = 32;
 
 type Span = RangeInclusive<Version>;
+
+/// What follows a gap.
+enum Sequel {
+    Linked(Link),
+    /// A record's key and value.
+    Unlinked(Bytes, Bytes),
+}
 
 /// Fills the gaps in all logs that a copy can fill, and returns the versions that came back. The copy has these keys,
 /// and `read` gives the value of one, unless that is damaged.
@@ -53,11 +61,14 @@ async fn mend_log(
     let first = Manifest::decode(&manifest)?.folded.version.next();
     let Some(last) = copied.range(keys.log_from(first)).next_back() else { return Ok(Vec::new()) };
     let mut mended = Vec::new();
-    for (gap, link) in gaps(store, keys, first, last).await? {
+    for (gap, sequel) in gaps(store, keys, first, last).await? {
         let found = copied.range(keys.log(*gap.start())..=keys.log(*gap.end()));
         let records: Vec<_> = found.filter_map(|key| Some((key.clone(), read(key)?))).collect();
         let spans: Vec<_> = records.iter().filter_map(|(_, value)| log::versions(value).ok()).collect();
-        let is_linked = records.last().is_some_and(|(_, value)| link.leads_to(value));
+        let is_linked = match sequel {
+            Sequel::Linked(link) => records.last().is_some_and(|(_, value)| link.leads_to(value)),
+            Sequel::Unlinked(key, value) => copied.contains(&key) && read(&key) == Some(value),
+        };
         if !is_linked || spans.len() < records.len() || !fills(&spans, &gap, *gap.start() == first) {
             continue;
         }
@@ -73,14 +84,14 @@ async fn mend_log(
     Ok(mended)
 }
 
-/// What a log lacks from a version on, each with the link of what follows it. Gaps with no link are left out, and those that
+/// What a log lacks from a version on, each with what follows it. A gap before a head with no link is left out, and those that
 /// begin beyond the copy's `last` key may be.
 async fn gaps(
     store: &dyn CommitStore,
     keys: &Keys,
     mut next: Version,
     last: &Bytes,
-) -> Result<Vec<(Span, Link)>, Error> {
+) -> Result<Vec<(Span, Sequel)>, Error> {
     // Before the records, so that all which it names have been written.
     let head = store.get(keys.head.clone()).await?;
     let end = head.and_then(|head| keys::decode::<Head>(&head).ok()?.last.zip(Link::of_head(&head)));
@@ -88,13 +99,16 @@ async fn gaps(
     while keys.log(next) <= *last {
         let records = store.scan(keys.log_from(next), BATCH).await?;
         if records.is_empty() {
-            gaps.extend(end.filter(|(end, _)| *end >= next).map(|(end, link)| (next..=end, link)));
+            gaps.extend(
+                end.filter(|(end, _)| *end >= next).map(|(end, link)| (next..=end, Sequel::Linked(link))),
+            );
             break;
         }
-        for (_, value) in records {
+        for (key, value) in records {
             let span = log::versions(&value)?;
             if *span.start() > next {
-                gaps.extend(Link::of_write(&value).map(|link| (next..=Version(span.start().0 - 1), link)));
+                let sequel = Link::of_write(&value).map_or(Sequel::Unlinked(key, value), Sequel::Linked);
+                gaps.push((next..=Version(span.start().0 - 1), sequel));
             }
             next = span.end().next().max(next.next());
         }

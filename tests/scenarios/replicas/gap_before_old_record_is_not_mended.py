@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-"""All members of etcd lose a record from the middle of a log, and one has kept an earlier store with it. `recover` does not put
-it back if a server of protocol version 4 wrote the next record, so the database stays damaged.
-
-Cause: a record is put back only if what follows has a link to it, which rules out a history that was given up. Version 4 wrote no
-links (history/src/mend.rs).
+"""All members of etcd lose a record from the middle of a log, and one has kept an earlier store with it. `recover` must put
+it back though a server of protocol version 4 wrote the next record, which has no link to it.
 
 Control: a server of this release wrote the log.
 """
