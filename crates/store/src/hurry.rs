@@ -15,6 +15,16 @@ pub(crate) enum Haste {
 
 tokio::task_local! {
     static HASTE: Haste;
+    static LOOKUP: ();
+}
+
+/// Does reads that any number of clients can ask for. They wait in a line of their own, and so delay no takeover.
+pub async fn as_lookup<T>(work: impl Future<Output = T>) -> T {
+    LOOKUP.scope((), work).await
+}
+
+pub(crate) fn is_lookup() -> bool {
+    LOOKUP.try_with(|()| ()).is_ok()
 }
 
 /// Does work for which nobody is waiting. What it reads is as current as ever.

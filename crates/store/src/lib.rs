@@ -35,7 +35,7 @@ pub use commit::{CommitStore, Entries, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Op
 pub use embedded::Embedded;
 pub use etcd::Etcd;
 pub use gauge::report_space;
-pub use hurry::{pressing_if, unhurried, unhurried_if};
+pub use hurry::{as_lookup, pressing_if, unhurried, unhurried_if};
 pub use late_puts::watch_puts;
 pub use lease_prefix::LeasePrefix;
 pub use memory::Memory;

@@ -329,9 +329,12 @@ impl Network {
         lock(&self.servers).best_first().find(|server| !link.leads_to(server)).cloned()
     }
 
-    /// The best server to ask what has become of an owner in a group, if the process uses another there.
-    pub(super) fn neighbour_of(&self, owner: &str, group: u16) -> Option<String> {
-        self.neighbours.choose(group, owner, |address| !lock(&self.servers).has_just_failed(address))
+    /// The best server to ask what has become of an owner in a group, if any is better than the rest.
+    pub(super) fn informant_on(&self, owner: &str, group: u16) -> Option<String> {
+        let neighbour = self.neighbours.choose(group, owner, |it| !lock(&self.servers).has_just_failed(it));
+        let link = self.link_to(owner);
+        let is_another = |it: &str| it != owner && link.as_ref().is_none_or(|link| !link.leads_to(it));
+        neighbour.or_else(|| lock(&self.servers).for_slow_group(group, is_another))
     }
 
     pub(super) fn has_other_server(&self, address: &str) -> bool {

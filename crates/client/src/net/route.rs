@@ -201,7 +201,7 @@ impl Route {
             network.note_failure(&link.address, Fault::Server);
             let is_due = link.may_inquire() && (!search.has_failed || self.outages[1].take_turn(Try::Search));
             let choose =
-                || network.neighbour_of(&link.address, self.group()).or_else(|| network.other_server(link));
+                || network.informant_on(&link.address, self.group()).or_else(|| network.other_server(link));
             let Some(server) = is_due.then(choose).flatten() else { return Inquiry::Over };
             search.question = Some((Question::to(server), Instant::now()));
         }
@@ -314,7 +314,7 @@ impl Route {
             Step::Ask(server) => (server.as_ref(), None, None),
             _ => (None, None, None),
         };
-        let neighbour = || network.neighbour_of(search.last_dialled.as_ref()?, self.group());
+        let neighbour = || network.informant_on(search.last_dialled.as_ref()?, self.group());
         let choose = || server.cloned().or_else(neighbour).unwrap_or_else(|| network.any_server());
         let new = || (Question::to(choose()), Instant::now());
         let is_older =

@@ -44,6 +44,17 @@ impl Servers {
         well.max_by_key(|seed| FixedState::default().hash_one((name, seed))).cloned()
     }
 
+    /// Whom to ask about a group once servers have said that they wait for their store. It may be a slow one, and each
+    /// server that is asked adds to its work. So all processes go through them in the same order.
+    pub fn for_slow_group(&self, group: u16, is_fit: impl Fn(&str) -> bool) -> Option<String> {
+        let is_waiting =
+            |it: &String| self.has_just_failed(it) && self.last_fault(it) == Some(Fault::Elsewhere);
+        self.failures.keys().any(is_waiting).then_some(())?;
+        let is_well = |it: &&String| !self.has_just_failed(it) && self.last_fault(it) != Some(Fault::Server);
+        let well = self.queue.iter().filter(is_well).filter(|it| is_fit(it));
+        well.max_by_key(|it| FixedState::default().hash_one((group, it))).cloned()
+    }
+
     pub fn learn(&mut self, addresses: impl Iterator<Item = String>) {
         for address in addresses.take(MAX_LEARNED) {
             if self.queue.contains(&address) {
@@ -94,4 +105,23 @@ impl Servers {
         recent.sort_unstable_by_key(|(_, (at, _))| *at);
         recent.into_iter().rev().take(MOST_SUSPECTS).map(|(address, _)| address.clone()).collect()
     }
+}
+
+#[cfg(test)]
+#[test]
+fn all_processes_ask_the_same_few_servers_about_a_slow_group() {
+    let fleet = Vec::from_iter((0..70).map(|number| format!("server{number}:7433")));
+    let asked = || {
+        let mut servers = Servers::new(fleet.clone());
+        assert_eq!(servers.for_slow_group(1, |_| true), None);
+        servers.note_failure("neighbour:7433", Fault::Elsewhere);
+        [(); 3].map(|()| {
+            let next = servers.for_slow_group(1, |_| true).unwrap();
+            servers.note_failure(&next, Fault::Elsewhere);
+            next
+        })
+    };
+    let first = asked();
+    assert!(first[0] != first[1] && first[1] != first[2]);
+    assert!((0..20).all(|_| asked() == first));
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_protocol::Refusal;
+use pagefold_store::as_lookup;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -41,7 +42,7 @@ impl Lookups {
             None => None,
         };
         let began = Instant::now();
-        let outcome = read.await;
+        let outcome = as_lookup(read).await;
         match &outcome {
             Ok(_) if began.elapsed() < QUICK => {
                 self.0.lock().take().inspect(|spell| spell.places.close());

@@ -17,14 +17,16 @@ use quick_cache::sync::Cache;
 use tokio::time::Instant;
 
 use crate::access::authorization::Requester;
+use crate::access::chores::is_plain_search;
+use crate::commit_store::groups::Group;
 use crate::naming::catalog::signpost;
 use crate::node::Node;
 
 const REMEMBER_FOR: Duration = Duration::from_secs(10);
 const MOST_REMEMBERED: usize = 8192;
 
-/// Where names led lately.
-pub struct Recent(Cache<Name, (DatabaseId, String, Instant)>);
+/// Where names led lately, and who owned the database when, if that was found out.
+pub struct Recent(Cache<Name, (DatabaseId, Option<(String, Instant)>)>);
 
 impl Default for Recent {
     fn default() -> Self {
@@ -47,7 +49,7 @@ impl Node {
 
     /// Where a name led a moment ago, unless that was here: an owner is sure of it at no cost.
     pub fn recall(&self, name: &Name) -> Option<(DatabaseId, Destination)> {
-        let (database, owner, learned) = self.recent.0.get(name)?;
+        let (database, Some((owner, learned))) = self.recent.0.get(name)? else { return None };
         (learned.elapsed() < REMEMBER_FOR && owner != self.address)
             .then_some((database, Destination::Owner(owner)))
     }
@@ -60,7 +62,7 @@ impl Node {
     ) -> Result<(DatabaseId, Destination), Refusal> {
         let (database, destination) = self.find(name, creator).await?;
         if let Destination::Owner(owner) = &destination {
-            self.recent.0.insert(name.clone(), (database, owner.clone(), Instant::now()));
+            self.recent.0.insert(name.clone(), (database, Some((owner.clone(), Instant::now()))));
         }
         Ok((database, destination))
     }
@@ -70,24 +72,30 @@ impl Node {
         name: &Name,
         creator: Option<&Requester>,
     ) -> Result<(DatabaseId, Destination), Refusal> {
-        if let Some(found) = self.follow(self.recent.0.get(name).map(|(database, ..)| database)).await? {
-            return Ok(found);
+        if let Some((database, _)) = self.recent.0.get(name) {
+            match self.follow(Some(database)).await? {
+                Some(found) => return Ok(found),
+                None => drop(self.recent.0.remove(name)),
+            }
         }
         let group = self.catalog.group_for(name);
         let mut needs_signpost = false;
         if let Some(key) = signpost(&group, name)
-            && let Ok(posted) = key.get().await
+            && let Ok(posted) = paced(&group, key.get()).await
         {
-            match self.follow(posted).await? {
+            match self.follow_and_remember(name, posted).await? {
                 Some(found) => return Ok(found),
                 None => needs_signpost = true,
             }
         }
-        let listed = match self.catalog.listed(name).await {
+        let listed = match paced(&self.groups.first(), self.catalog.listed(name)).await {
             Err(refusal) if group.number == 0 => return self.follow_signpost(name).await.ok_or(refusal),
             listed => listed?,
         };
-        let mut found = self.follow(listed).await?;
+        let mut found = match needs_signpost {
+            true => self.follow(listed).await?,
+            false => self.follow_and_remember(name, listed).await?,
+        };
         if listed.is_some() && found.is_none() {
             // It may be lost, or its drop may have been undone.
             found = self.follow(self.look_up(name).await?).await?;
@@ -106,6 +114,19 @@ impl Node {
         self.follow(Some(database)).await?.ok_or(Refusal::NoDatabase)
     }
 
+    /// Whoever has to ask again then need not read the name again.
+    async fn follow_and_remember(
+        &self,
+        name: &Name,
+        database: Option<DatabaseId>,
+    ) -> Result<Option<(DatabaseId, Destination)>, Refusal> {
+        let outcome = self.follow(database).await;
+        if let Some(database) = database.filter(|_| !matches!(outcome, Ok(None))) {
+            _ = self.recent.0.get_or_insert_with(name, || Ok::<_, ()>((database, None)));
+        }
+        outcome
+    }
+
     /// The way to a database, if it still exists.
     async fn follow(
         &self,
@@ -117,4 +138,8 @@ impl Node {
             routed => Ok(Some((database, routed?))),
         }
     }
+}
+
+async fn paced<T>(group: &Group, read: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
+    if is_plain_search() { group.lookups.pace(read).await } else { read.await }
 }

@@ -52,6 +52,8 @@ const TO_CONNECT: Duration = Duration::from_millis(1500);
 const LOOKS: u32 = 20;
 /// However long a look takes, it uses up no more than this part of that grace period.
 const FEWEST_LOOKS: u32 = 8;
+/// After a look that has failed or taken this long, the grace period starts again. The holder may have to find the store's leader anew.
+const STALLED_LOOK: Duration = Duration::from_secs(1);
 /// How often a standby reads its owner's lease.
 const READS_IN_A_TERM: u32 = 6;
 /// A watcher gives up after this many looks in a row have failed.
@@ -630,7 +632,10 @@ impl Leases {
                     failures = 0;
                 }
                 Err(refusal) if failures == MOST_FAILED_LOOKS => return Err(refusal),
-                Err(_) => failures += 1,
+                Err(_) => {
+                    watch.note_stall();
+                    failures += 1;
+                }
             }
         }
     }
@@ -673,6 +678,13 @@ impl Watch {
             *self = Self { unused_for: self.unused_for, has_renewed: true, ..Self::of(now) };
         }
         self.unused_for += worked;
+        if took >= STALLED_LOOK {
+            self.note_stall();
+        }
+    }
+
+    fn note_stall(&mut self) {
+        (self.silent_for, self.unused_for) = Default::default();
     }
 
     fn is_unused(&self) -> bool {

@@ -130,7 +130,7 @@ impl OwnerTable {
             self.bulletin.add(&owner);
             table.former.remove(&owner.ownership().listing.id);
             let (share, (was_asked, requests, appointing)) =
-                (DatabaseQuota::of(&self.backlog), Default::default());
+                (DatabaseQuota::of(&self.backlog, owner.ownership().listing.id), Default::default());
             let entry = Arc::new(OwnerEntry {
                 owner,
                 share,

@@ -108,8 +108,8 @@ impl Uplink {
             entry: None,
         };
         Arc::new(Self {
+            share: DatabaseQuota::of(backlog, listing.id),
             served: Served::new(listing, origins, reader),
-            share: DatabaseQuota::of(backlog),
             began: Instant::now(),
             is_attached,
             last_pushed: OnceLock::new(),

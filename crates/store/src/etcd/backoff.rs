@@ -25,6 +25,14 @@ impl Backoff {
         grown.map_or(self.least, |(time, _)| time)
     }
 
+    /// Has it be at least twice what something has just taken.
+    pub fn allow_for(&self, took: Duration) {
+        let (current, wanted) = (self.current(), self.most.min(took * 2));
+        if wanted > self.least.max(current / 2) {
+            *self.grown.lock() = Some((wanted.max(current), Instant::now()));
+        }
+    }
+
     pub fn double(&self) {
         let doubled = self.most.min(self.current() * 2);
         *self.grown.lock() = Some((doubled, Instant::now()));

@@ -20,13 +20,15 @@ use tokio_rustls::TlsConnector;
 use url::Url;
 
 use super::connection::{Connection, Sender};
-use super::funnel::Entrance;
+use super::funnel::{Entrance, Look, Sighting};
 use super::tls::Credentials;
 use super::wire::{Request, StatusRequest};
 use crate::{StoreError, names};
 
 /// For TCP alone. The kernel answers that, however busy etcd is.
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+/// It acknowledges what is sent, too.
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 pub const CALL_LIMIT: Duration = Duration::from_secs(10);
 const METRICS_LIMIT: Duration = Duration::from_secs(5);
 const USUAL_MEMBERS: usize = 3;
@@ -68,6 +70,7 @@ pub struct Channel {
     place: usize,
     tls: Option<Tls>,
     connection: Arc<Connection>,
+    is_patient: bool,
     pub entrance: Option<Arc<Entrance>>,
 }
 
@@ -113,9 +116,16 @@ impl Channel {
             address: format!("{host}:{port}"),
             place: 0,
             tls,
-            connection: Connection::new(),
+            connection: Connection::new(false),
+            is_patient: false,
             entrance: None,
         })
+    }
+
+    /// For a supervisor's machine, which many servers call and no proxy hides. Its kernel tells a dead connection from a slow
+    /// process, so that is not dialled again by them all.
+    pub fn patient(self) -> Self {
+        Self { connection: Connection::new(true), is_patient: true, ..self }
     }
 
     /// One for each member. A lone name stands for a whole group, with a member at each of its addresses.
@@ -129,7 +139,8 @@ impl Channel {
         let members = urls.split(',').flat_map(|url| places.clone().map(move |place| (url.trim(), place)));
         let channel = |(url, place)| {
             let entrance = Entrance::among(funnels, url, credentials)?;
-            Ok(Arc::new(Self { place, entrance, ..Self::new(url, credentials)? }))
+            let channel = Self { place, entrance, ..Self::new(url, credentials)? };
+            Ok(Arc::new(if channel.entrance.is_some() { channel.patient() } else { channel }))
         };
         members.map(channel).collect()
     }
@@ -166,6 +177,11 @@ impl Channel {
             self.call(request).await
         };
         timeout(limit, call).await.unwrap_or_else(|_| Err(self.abandon("no answer in time")))
+    }
+
+    /// What the member's funnel says of it. `None` if the member itself is to be asked.
+    pub async fn sight(self: &Arc<Self>, look: Look) -> Option<Result<Sighting, Failure>> {
+        self.entrance.as_ref()?.sight(self, look).await
     }
 
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Response, Failure> {
@@ -245,11 +261,14 @@ impl Channel {
     }
 
     fn open(&self, protocol: &str) -> impl Future<Output = io::Result<Box<dyn Socket>>> + Send + use<> {
-        let (address, place) = (self.address.clone(), self.place);
+        let (address, place, is_patient) = (self.address.clone(), self.place, self.is_patient);
         let tls = self.tls.as_ref().map(|tls| (tls.connector(protocol), tls.name.clone()));
         async move {
             let socket = timeout(CONNECT_LIMIT, names::connect_from(&address, place)).await??;
             socket.set_nodelay(true)?;
+            if is_patient {
+                rustix::net::sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT.as_millis() as u32)?;
+            }
             Ok(match tls {
                 Some((connector, name)) => Box::new(connector.connect(name, socket).await?) as _,
                 None => Box::new(socket) as _,

@@ -23,6 +23,8 @@ use super::backoff::Backoff;
 const WAIT_LIMIT: Duration = Duration::from_secs(1);
 const SHORTEST_PROBE: Duration = Duration::from_secs(1);
 const LONGEST_PROBE: Duration = Duration::from_secs(8);
+/// For a connection that the kernel ends if the other machine does not acknowledge what is sent.
+const PATIENT_PROBE: Duration = Duration::from_secs(15);
 
 pub type Sender = SendRequest<Bytes>;
 type Dial = Shared<BoxFuture<'static, Result<Sender, String>>>;
@@ -37,8 +39,11 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new() -> Arc<Self> {
-        let probe_limit = Backoff::new(SHORTEST_PROBE, LONGEST_PROBE);
+    pub fn new(is_patient: bool) -> Arc<Self> {
+        let probe_limit = match is_patient {
+            true => Backoff::new(PATIENT_PROBE, PATIENT_PROBE),
+            false => Backoff::new(SHORTEST_PROBE, LONGEST_PROBE),
+        };
         Arc::new(Self { dial: Mutex::default(), made: 0.into(), is_in_doubt: false.into(), probe_limit })
     }
 

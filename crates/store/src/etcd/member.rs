@@ -7,6 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 
 use super::channel::{Channel, Failure};
+use super::funnel::Look;
 use super::room::QUOTA_BYTES;
 use super::tls::Credentials;
 use super::wire::{
@@ -25,6 +26,9 @@ const HASH_LIMIT: Duration = Duration::from_secs(120);
 const SCAN_KEYS: i64 = 128;
 /// The first key, and as the end of a range, none.
 const UNBOUNDED: Bytes = Bytes::from_static(&[0]);
+const MEMBER_ID: &str = "etcd_server_id";
+const STARTED: &str = "process_start_time_seconds";
+const QUOTA: &str = "etcd_server_quota_backend_bytes";
 
 /// A connection to one member.
 pub struct MemberClient {
@@ -56,6 +60,17 @@ impl Metrics {
     /// The value of a series, whose name includes any labels.
     pub fn get(&self, name: &str) -> Option<f64> {
         self.0.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    /// The lines that servers need. They change only with a restart.
+    pub(super) fn lasting(&self) -> String {
+        let is_wanted = |line: &&str| [MEMBER_ID, STARTED, QUOTA].iter().any(|name| line.starts_with(name));
+        Vec::from_iter(self.0.lines().filter(is_wanted)).join("\n")
+    }
+
+    /// When the process started. `None` unless these are that member's own, and not a proxy's.
+    pub(super) fn start_of(&self, member: u64) -> Option<f64> {
+        self.get(&format!("{MEMBER_ID}{{server_id=\"{member:x}\"}}")).and(self.get(STARTED))
     }
 }
 
@@ -111,7 +126,12 @@ impl MemberClient {
 
     /// Asks how large its store may become.
     pub async fn quota(&self) -> Result<u64, StoreError> {
-        let quota = self.metrics().await?.get("etcd_server_quota_backend_bytes");
+        let look = Look { wants_facts: true, ..Look::default() };
+        let metrics = match self.channel.sight(look).await.transpose()? {
+            Some(sighting) => Metrics(sighting.facts.ok_or(StoreError::Unreached(sighting.trouble))?),
+            None => self.metrics().await?,
+        };
+        let quota = metrics.get(QUOTA);
         Ok(quota.filter(|bytes| *bytes > 0.0).map_or(QUOTA_BYTES, |bytes| bytes as u64))
     }
 

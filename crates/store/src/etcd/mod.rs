@@ -49,6 +49,11 @@ const KEYS_LIMIT: Duration = Duration::from_secs(1);
 const VALUES_LIMIT: Duration = Duration::from_secs(10);
 /// What etcd takes by default.
 const READS_IN_A_CALL: usize = 128;
+/// A takeover makes about ten reads for the one or two of the lookup that led to it.
+const READS_AT_ONCE: usize = 48;
+const LOOKUPS_AT_ONCE: usize = 8;
+
+type Reads = ReadQueue<(Bytes, Bytes, i64, bool), Vec<KeyValue>>;
 
 /// The etcd engine.
 ///
@@ -58,7 +63,9 @@ pub struct Etcd {
     leader: Arc<Leader>,
     /// The highest revision that any answer has had, by cluster id. A group that is founded anew starts from nothing.
     revisions: Mutex<BTreeMap<u64, i64>>,
-    reads: ReadQueue<(Bytes, Bytes, i64, bool), Vec<KeyValue>>,
+    reads: Reads,
+    /// Those that are made [for a client's search](crate::as_lookup).
+    lookups: Reads,
     room: Option<Arc<Room>>,
     credentials: Credentials,
 }
@@ -99,7 +106,8 @@ impl Etcd {
         Self {
             leader,
             revisions: Mutex::default(),
-            reads: ReadQueue::new(),
+            reads: ReadQueue::new(READS_AT_ONCE),
+            lookups: ReadQueue::new(LOOKUPS_AT_ONCE),
             room: None,
             credentials: credentials.clone(),
         }
@@ -176,7 +184,8 @@ impl Etcd {
                 outcome => outcome?,
             })
         };
-        self.reads
+        let queue = if crate::hurry::is_lookup() { &self.lookups } else { &self.reads };
+        queue
             .share((request.key.clone(), request.range_end.clone(), request.limit, request.keys_only), read)
             .await
     }

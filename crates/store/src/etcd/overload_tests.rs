@@ -1,7 +1,7 @@
 //! What a client costs a member that has fallen behind.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
@@ -9,12 +9,13 @@ use futures::future::join_all;
 use h2::RecvStream;
 use h2::server::SendResponse;
 use prost::Message;
-use tokio::net::TcpListener;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use super::channel::Channel;
 use super::wire::{RangeRequest, Request, ResponseHeader, StatusRequest, StatusResponse};
-use super::{Credentials, Etcd};
+use super::{Credentials, Etcd, Funnel, Vigil};
 use crate::CommitStore;
 
 const READ_TAKES: Duration = Duration::from_millis(250);
@@ -27,6 +28,13 @@ struct SlowMember {
     questions: AtomicUsize,
     /// The connections before this one get no more answers.
     first_heard: AtomicUsize,
+    /// How often its metrics have been read.
+    pages: AtomicUsize,
+    reads: AtomicUsize,
+    read_takes_longer: AtomicBool,
+    term: AtomicU64,
+    started: AtomicU64,
+    restarted: tokio::sync::Notify,
 }
 
 impl SlowMember {
@@ -37,14 +45,31 @@ impl SlowMember {
             while let Ok((socket, _)) = listener.accept().await {
                 let (member, number) = (serving.clone(), serving.connections.fetch_add(1, SeqCst));
                 tokio::spawn(async move {
-                    let Ok(mut connection) = h2::server::handshake(socket).await else { return };
-                    while let Some(Ok((request, reply))) = connection.accept().await {
-                        tokio::spawn(member.clone().answer(number, request, reply));
+                    tokio::select! {
+                        () = member.restarted.notified() => {}
+                        _ = member.clone().serve(number, socket) => {}
                     }
                 });
             }
         });
         (member, url)
+    }
+
+    async fn serve(self: Arc<Self>, number: usize, mut socket: TcpStream) -> Option<()> {
+        let mut request = [0; 256];
+        let length = socket.peek(&mut request).await.ok()?;
+        if request.starts_with(b"GET") {
+            self.pages.fetch_add(1, SeqCst);
+            socket.read_exact(&mut request[..length]).await.ok()?;
+            let started = self.started.load(SeqCst);
+            let page = format!("etcd_server_id{{server_id=\"1\"}} 1\nprocess_start_time_seconds {started}\n");
+            return socket.write_all(page.as_bytes()).await.ok();
+        }
+        let mut connection = h2::server::handshake(socket).await.ok()?;
+        while let Some(Ok((request, reply))) = connection.accept().await {
+            tokio::spawn(self.clone().answer(number, request, reply));
+        }
+        None
     }
 
     async fn answer(
@@ -59,9 +84,12 @@ impl SlowMember {
         } else if request.uri().path() == StatusRequest::METHOD {
             self.questions.fetch_add(1, SeqCst);
             let header = Some(ResponseHeader { member_id: 1, ..Default::default() });
-            message = StatusResponse { header, leader: 1, ..Default::default() }.encode_to_vec();
+            message =
+                StatusResponse { header, leader: 1, raft_term: self.term.load(SeqCst), ..Default::default() }
+                    .encode_to_vec();
         } else {
-            sleep(READ_TAKES).await;
+            self.reads.fetch_add(1, SeqCst);
+            sleep(READ_TAKES * if self.read_takes_longer.load(SeqCst) { 24 } else { 1 }).await;
         }
         let mut frame = vec![0];
         frame.put_u32(message.len() as u32);
@@ -103,4 +131,95 @@ async fn a_leader_that_is_only_slow_is_seldom_asked_whether_it_leads() {
     }
     let (questions, seconds) = (member.questions.load(SeqCst), began.elapsed().as_secs() as usize);
     assert!((1..=15 + 5 * seconds).contains(&questions), "{questions} questions in {seconds} s");
+}
+
+/// Starts a funnel before a member, and gives the list that names it.
+async fn funnel_for(url: &str) -> String {
+    let (member, listener) = (url.to_owned(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let funnel = Funnel::start(Credentials::default(), move |_| Some(member.clone())).unwrap();
+    let list = format!("{url}=http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            funnel.take(socket);
+        }
+    });
+    list
+}
+
+async fn breaks(vigil: &Vigil) -> u64 {
+    loop {
+        if let Ok(count) = vigil.reconnect().await {
+            return count;
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_election_costs_a_member_no_page_of_metrics_and_a_restart_is_still_a_break() {
+    let (member, url) = SlowMember::start().await;
+    let funnels = funnel_for(&url).await;
+    let vigils = [(); 20].map(|()| Vigil::with_funnels(url.clone(), funnels.clone()));
+    let look = async || join_all(vigils.iter().map(breaks)).await;
+    assert_eq!(look().await, [1; 20]);
+    member.term.fetch_add(1, SeqCst);
+    assert_eq!(look().await, [1; 20]);
+    // A machine that stands still for seconds costs one more.
+    assert!((1..5).contains(&member.pages.load(SeqCst)), "{:?} pages", member.pages);
+    assert!(member.connections.load(SeqCst) < 10, "{:?} connections", member.connections);
+
+    // The funnel and the connections to it outlast this.
+    member.term.fetch_add(1, SeqCst);
+    member.started.fetch_add(1, SeqCst);
+    member.restarted.notify_waiters();
+    assert_eq!(look().await, [2; 20]);
+}
+
+#[tokio::test]
+async fn a_vigil_does_not_dial_a_silent_member_at_each_look() {
+    let (member, url) = SlowMember::start().await;
+    let vigil = Vigil::with_funnels(url, String::new());
+    breaks(&vigil).await;
+    let (before, began) = (member.connections.load(SeqCst), Instant::now());
+    member.first_heard.store(usize::MAX, SeqCst);
+    assert!(vigil.reconnect().await.is_err());
+    let dials = member.connections.load(SeqCst) - before;
+    assert!(dials as u64 <= began.elapsed().as_secs() / 10, "{dials} dials");
+}
+
+#[tokio::test]
+async fn late_calls_of_many_servers_share_their_questions() {
+    const SERVERS: usize = 40;
+    let (member, url) = SlowMember::start().await;
+    let funnels = funnel_for(&url).await;
+    let servers =
+        [(); SERVERS].map(|()| Etcd::with_funnels(&url, &funnels, &Credentials::default()).unwrap());
+    let read = async |times| {
+        join_all(servers.iter().map(async |etcd| {
+            for _ in 0..times {
+                _ = etcd.get("key".into()).await;
+            }
+        }))
+        .await
+    };
+    read(8).await;
+    member.read_takes_longer.store(true, SeqCst);
+    let (before, began) = (member.questions.load(SeqCst), Instant::now());
+    read(1).await;
+    let (questions, seconds) = (member.questions.load(SeqCst) - before, began.elapsed().as_secs() as usize);
+    assert!(questions < SERVERS * seconds, "{questions} questions in {seconds} s");
+}
+
+#[tokio::test]
+async fn lookups_leave_places_for_other_reads() {
+    let (member, url) = SlowMember::start().await;
+    let etcd = Etcd::with_credentials(&url, &Credentials::default()).unwrap();
+    while etcd.get("key".into()).await.is_err() {}
+    let lookups = join_all((0..100).map(|number| crate::as_lookup(etcd.get(number.to_string().into()))));
+    let read = async {
+        _ = etcd.get("key".into()).await;
+        member.reads.load(SeqCst)
+    };
+    let before = member.reads.load(SeqCst);
+    let (_, sent) = tokio::join!(biased; lookups, read);
+    assert!(sent - before < 100, "it waited for all the lookups");
 }

@@ -14,7 +14,6 @@ use tokio::time::timeout;
 
 use crate::StoreError;
 
-const AT_ONCE: usize = 16;
 const WAIT_LIMIT: Duration = Duration::from_secs(5);
 
 type Answer<V> = Arc<OnceCell<Result<V, StoreError>>>;
@@ -25,8 +24,8 @@ pub struct ReadQueue<K, V> {
 }
 
 impl<K: Clone + Eq + Hash, V: Clone> ReadQueue<K, V> {
-    pub fn new() -> Self {
-        Self { waiting: Mutex::default(), turns: Semaphore::new(AT_ONCE) }
+    pub fn new(at_once: usize) -> Self {
+        Self { waiting: Mutex::default(), turns: Semaphore::new(at_once) }
     }
 
     /// Does `read` when its turn comes, or shares the answer of a read of `key` that is yet to have its own.
@@ -58,7 +57,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_crowd_makes_few_reads_and_nobody_gets_one_from_before_it_asked() {
-        let (queue, sent) = (ReadQueue::new(), AtomicUsize::new(0));
+        let (queue, sent) = (ReadQueue::new(16), AtomicUsize::new(0));
         let ask = |_| async {
             let sent_before = sent.load(SeqCst);
             let read = async {

@@ -3,6 +3,8 @@
 //! Nothing that etcd stores can show that, since a copy has the same. A connection must still answer. That may end at a proxy
 //! which outlasts the members, whatever its address. So the group must have had no election either, or the member's metrics must
 //! show that it is still the same process.
+//!
+//! A member's funnel is such a proxy, and is asked in its place. One that is only slow is not dialled again for a while.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,22 +14,26 @@ use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::channel::Channel;
+use super::funnel::{FUNNELS, Look, View};
 use super::member::Metrics;
 use super::tls::Credentials;
-use super::wire::StatusRequest;
+use super::wire::{StatusRequest, StatusResponse};
 use crate::StoreError;
 
 const TO_CONNECT: Duration = Duration::from_millis(1500);
 const TO_ANSWER: Duration = Duration::from_secs(5);
 const HEAD_START: Duration = Duration::from_millis(20);
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A connection that has been silent for this long may be dead.
+const REDIAL_AFTER: Duration = Duration::from_secs(10);
 
 /// Keeps a connection to each member of a group.
 pub struct Vigil {
     urls: String,
+    funnels: String,
     watch: Mutex<Watch>,
 }
 
@@ -40,11 +46,26 @@ struct Watch {
 
 #[derive(Clone)]
 struct Connection {
-    channel: Arc<Channel>,
+    informant: Informant,
     /// The last answer that is known to have come with no break before it.
     last: Arc<Mutex<Progress>>,
-    /// The process that first answered, if it told its start.
-    process: Option<Process>,
+    /// When that was, or when another connection was last tried.
+    renewed: Arc<Mutex<Instant>>,
+}
+
+/// A member, or its funnel.
+#[derive(Clone)]
+struct Informant {
+    channel: Arc<Channel>,
+    is_funnel: bool,
+}
+
+/// Why an informant tells nothing.
+#[derive(PartialEq)]
+enum Silence {
+    /// Its first connection has ended, or it declines.
+    ForGood,
+    ForNow,
 }
 
 /// How far one member has come.
@@ -53,6 +74,8 @@ struct Progress {
     member: u64,
     term: u64,
     index: u64,
+    /// The process that answered, if it has told its start.
+    process: Option<Process>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,49 +92,92 @@ impl Progress {
 }
 
 impl Process {
-    /// `None` unless the metrics at that address are this member's own, and not a proxy's.
-    async fn of(member: u64, channel: &Channel, limit: Duration) -> Option<Self> {
-        let metrics = Metrics(timeout(limit, channel.metrics()).await.ok()?.ok()?);
-        metrics.get(&format!("etcd_server_id{{server_id=\"{member:x}\"}}"))?;
-        Some(Self { member, started: metrics.get("process_start_time_seconds")? })
+    fn of(member: u64, metrics: String) -> Option<Self> {
+        Some(Self { member, started: Metrics(metrics).start_of(member)? })
     }
 }
 
 impl Connection {
     async fn make(channel: Arc<Channel>) -> Option<Self> {
-        let first = progress(&channel, TO_CONNECT).await?;
-        let process = Process::of(first.member, &channel, TO_CONNECT).await;
-        Some(Self { channel, last: Arc::new(first.into()), process })
+        let mut informant = Informant { is_funnel: channel.entrance.is_some(), channel };
+        let mut first = informant.progress(TO_CONNECT, false).await;
+        if informant.is_funnel && matches!(first, Err(Silence::ForGood)) {
+            informant.is_funnel = false;
+            first = informant.progress(TO_CONNECT, false).await;
+        }
+        let first = first.ok()?;
+        let first = Progress { process: informant.process(first, TO_CONNECT).await.unwrap_or(None), ..first };
+        Some(Self { informant, last: Arc::new(first.into()), renewed: Arc::new(Instant::now().into()) })
     }
 
-    async fn stands(&self, limit: Duration) -> bool {
+    async fn stands(&self, limit: Duration, is_unhurried: bool) -> Result<(), Silence> {
         let last = *self.last.lock();
-        let Some(now) = progress(&self.channel, limit).await else { return false };
-        let stands = now.goes_on_from(last)
-            || self.process.is_some() && Process::of(now.member, &self.channel, limit).await == self.process;
-        if stands {
-            *self.last.lock() = now;
+        let now = self.informant.progress(limit, is_unhurried).await?;
+        let is_same_process =
+            async || Ok(last.process.is_some() && self.informant.process(now, limit).await? == last.process);
+        if !now.goes_on_from(last) && !is_same_process().await? {
+            return Err(Silence::ForGood);
         }
-        stands
+        *self.last.lock() = Progress { process: now.process.or(last.process), ..now };
+        *self.renewed.lock() = Instant::now();
+        Ok(())
+    }
+
+    fn is_due_for_redial(&self) -> bool {
+        let mut renewed = self.renewed.lock();
+        let is_due = renewed.elapsed() > REDIAL_AFTER;
+        *renewed = if is_due { Instant::now() } else { *renewed };
+        is_due
     }
 }
 
-/// `None` unless a member names a leader over the first connection that was made to it. One that has none may have been left
-/// behind when the others were put back.
-async fn progress(channel: &Channel, limit: Duration) -> Option<Progress> {
-    let progress = async {
-        while let Ok(status) = channel.call(&StatusRequest {}).await
-            && channel.connections_made() == 1
-        {
-            if status.leader != 0 {
-                let member = status.header?.member_id;
-                return Some(Progress { member, term: status.raft_term, index: status.raft_index });
+impl Informant {
+    /// Fails unless the member names a leader over the first connection that was made. One that has none may have been left
+    /// behind when the others were put back.
+    async fn progress(&self, limit: Duration, is_unhurried: bool) -> Result<Progress, Silence> {
+        let progress = async {
+            let mut look = Look { known: None, wants_facts: true, is_unhurried };
+            loop {
+                let (status, facts) = self.status(look).await?;
+                if status.leader != 0 {
+                    let member = status.header.ok_or(Silence::ForGood)?.member_id;
+                    let process = facts.and_then(|it| Process::of(member, it));
+                    return Ok(Progress {
+                        member,
+                        term: status.raft_term,
+                        index: status.raft_index,
+                        process,
+                    });
+                }
+                look = Look { known: Some(View::from(&status)), is_unhurried: false, ..look };
+                sleep(ASK_EVERY).await;
             }
-            sleep(ASK_EVERY).await;
+        };
+        timeout(limit, progress).await.unwrap_or(Err(Silence::ForNow))
+    }
+
+    async fn status(&self, look: Look) -> Result<(StatusResponse, Option<String>), Silence> {
+        match self.channel.entrance.as_ref().filter(|_| self.is_funnel) {
+            Some(funnel) => {
+                let sighting = funnel.look(look).await.ok().filter(|_| funnel.connections_made() == 1);
+                let sighting = sighting.ok_or(Silence::ForGood)?;
+                Ok((sighting.status.ok_or(Silence::ForNow)?, sighting.facts))
+            }
+            None => {
+                let status = self.channel.call(&StatusRequest {}).await.ok();
+                Ok((status.filter(|_| self.channel.connections_made() == 1).ok_or(Silence::ForGood)?, None))
+            }
         }
-        None
-    };
-    timeout(limit, progress).await.ok()?
+    }
+
+    /// The one that has just given this answer.
+    async fn process(&self, answer: Progress, limit: Duration) -> Result<Option<Process>, Silence> {
+        if self.is_funnel {
+            return Ok(answer.process);
+        }
+        let metrics = timeout(limit, self.channel.metrics()).await.map_err(|_| Silence::ForNow)?;
+        Ok(metrics.ok().and_then(|it| Process::of(answer.member, it)))
+    }
 }
 
 impl Watch {
@@ -120,45 +186,59 @@ impl Watch {
         let mut connections = Vec::from_iter(self.connections.iter().flatten());
         fastrand::shuffle(&mut connections);
         let Some(first) = connections.pop() else { return false };
-        let mut calls = FuturesUnordered::from_iter([first.stands(TO_ANSWER)]);
-        if timeout(HEAD_START, calls.next()).await == Ok(Some(true)) {
+        let mut calls = FuturesUnordered::from_iter([first.stands(TO_ANSWER, false)]);
+        if timeout(HEAD_START, calls.next()).await == Ok(Some(Ok(()))) {
             return true;
         }
-        calls.extend(connections.into_iter().map(|it| it.stands(TO_ANSWER)));
-        calls.any(ready).await
+        calls.extend(connections.into_iter().map(|it| it.stands(TO_ANSWER, false)));
+        calls.any(|it| ready(it.is_ok())).await
     }
 }
 
 impl Vigil {
     /// Takes the same URLs as [`Etcd::new`](super::Etcd::new).
     pub fn new(urls: String) -> Self {
-        Self { urls, watch: Mutex::default() }
+        Self::with_funnels(urls, std::env::var(FUNNELS).unwrap_or_default())
+    }
+
+    /// The same, with a list such as [`FUNNELS`] has.
+    pub fn with_funnels(urls: String, funnels: String) -> Self {
+        Self { urls, funnels, watch: Mutex::default() }
     }
 
     /// A number that is the same as at an earlier call only if some member has been running at every moment between.
     pub async fn breaks(&self) -> Result<u64, StoreError> {
         let watch = self.watch.lock().clone();
-        if watch.is_unbroken().await { Ok(watch.breaks) } else { self.reconnect().await }
+        if watch.is_unbroken().await { Ok(watch.breaks) } else { self.renew(true).await }
     }
 
     /// The same, and connects to the members that have restarted. Called often, this makes a rolling restart no break.
     pub async fn reconnect(&self) -> Result<u64, StoreError> {
+        self.renew(false).await
+    }
+
+    /// Only if it `is_needed` now does it give up on a silent connection at once.
+    async fn renew(&self, is_needed: bool) -> Result<u64, StoreError> {
         let old = self.watch.lock().clone();
         let standing = AtomicUsize::new(0);
         let renew = async |(place, new): (usize, Arc<Channel>)| {
-            if let Some(Some(kept)) = old.connections.get(place)
-                && kept.stands(TO_CONNECT).await
-            {
-                standing.fetch_add(1, Relaxed);
-                return None;
+            if let Some(Some(kept)) = old.connections.get(place) {
+                let outcome = kept.stands(TO_CONNECT, !is_needed).await;
+                standing.fetch_add(outcome.is_ok().into(), Relaxed);
+                if outcome.is_ok()
+                    || outcome == Err(Silence::ForNow) && !is_needed && !kept.is_due_for_redial()
+                {
+                    return None;
+                }
             }
             Connection::make(new).await
         };
-        let members = Channel::for_group(&self.urls, "", &Credentials::from_env())?;
+        let members = Channel::for_group(&self.urls, &self.funnels, &Credentials::from_env())?;
         let renewed = join_all(members.into_iter().enumerate().map(renew)).await;
         // Only now, or the break could lie between this and the new connections.
-        let is_unbroken = standing.into_inner() == renewed.len() || old.is_unbroken().await;
-        if !is_unbroken && renewed.iter().all(Option::is_none) {
+        let has_new = renewed.iter().any(Option::is_some);
+        let is_unbroken = !has_new && standing.into_inner() > 0 || old.is_unbroken().await;
+        if !is_unbroken && !has_new {
             // The group may only be paused or cut off, and then the old connections will answer again.
             return Err(StoreError::Unreached("no member of etcd answers and has a leader".into()));
         }

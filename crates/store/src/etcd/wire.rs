@@ -201,7 +201,7 @@ pub struct TxnResponse {
 #[derive(Message)]
 pub struct StatusRequest {}
 
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct StatusResponse {
     #[prost(message, optional, tag = 1)]
     pub header: Option<ResponseHeader>,

@@ -2,12 +2,14 @@
 //!
 //! A writer that waits for its turn is not work: a crowded database is not an overloaded server.
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::transaction::Answer;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
@@ -17,7 +19,7 @@ use super::{Arrival, DOMINANT, refuse};
 use crate::access::throttle::LOG_BYTES;
 use crate::request::{Step, Turn};
 
-/// The requests of each kind that four cores may have under way, and what a small and a large one count as.
+/// The requests of each kind that four cores may have under way in one group, and what a small and a large one count as.
 const BACKLOG: usize = 256;
 const SMALL: usize = 1;
 const LARGE: usize = 4;
@@ -50,11 +52,14 @@ pub enum Size {
 pub struct Backlog {
     /// The server's size, in fours of cores.
     size: usize,
-    /// No database counts here for more than a [`DOMINANT`] part of the limit, so that one or two can't close
-    /// the admission queue on the rest. It is signed because threads can add and subtract out of order.
-    total: [AtomicIsize; 2],
+    /// Work that waits for one group must not keep out another's.
+    groups: Mutex<BTreeMap<u16, Arc<Totals>>>,
     writers: Mutex<LastWriters>,
 }
+
+/// One group's work of each kind. No database counts here for more than a [`DOMINANT`] part of the limit, so that one or two can't
+/// close the admission queue on the rest. It is signed because threads can add and subtract out of order.
+type Totals = [AtomicIsize; 2];
 
 /// Enough to tell any tenant when another last committed. A tenant is known by the address of its throttle.
 #[derive(Default)]
@@ -76,6 +81,7 @@ impl LastWriters {
 /// One database's part.
 pub struct DatabaseQuota {
     backlog: Arc<Backlog>,
+    totals: Arc<Totals>,
     owed: [AtomicUsize; 2],
     /// Whether other databases here are in use. One that has the server to itself may have all of it.
     has_neighbours: AtomicBool,
@@ -95,32 +101,29 @@ pub struct WorkPermit {
 impl Default for Backlog {
     fn default() -> Self {
         let size = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(4);
-        Self { size, total: Default::default(), writers: Mutex::default() }
+        Self { size, groups: Mutex::default(), writers: Mutex::default() }
     }
 }
 
 impl Backlog {
-    /// At 1, the admission queue closes.
+    /// That of the fullest group. At 1, the admission queue closes on its databases.
     pub fn fullness(&self, work: Work) -> f64 {
-        self.total[work as usize].load(Relaxed) as f64 / self.limit() as f64
+        let most = self.groups.lock().values().map(|totals| totals[work as usize].load(Relaxed)).max();
+        most.unwrap_or(0) as f64 / self.limit() as f64
     }
 
     fn limit(&self) -> usize {
         self.size * BACKLOG
     }
-
-    /// Follows a change in one database's part.
-    fn count(&self, work: Work, before: usize, after: usize) {
-        let [before, after] = [before, after].map(|owed| owed.min(self.limit() / DOMINANT) as isize);
-        self.total[work as usize].fetch_add(after - before, Relaxed);
-    }
 }
 
 impl DatabaseQuota {
-    pub fn of(backlog: &Arc<Backlog>) -> Arc<Self> {
+    pub fn of(backlog: &Arc<Backlog>, database: DatabaseId) -> Arc<Self> {
+        let totals = backlog.groups.lock().entry(Locator::default().group_of(database)).or_default().clone();
         let (owed, has_neighbours) = Default::default();
         Arc::new(Self {
             backlog: backlog.clone(),
+            totals,
             owed,
             has_neighbours,
             large_turns: Semaphore::new(backlog.size),
@@ -136,7 +139,14 @@ impl DatabaseQuota {
         let owed = self.owed[work as usize].load(Relaxed);
         // Others' reads may be stuck on the pack store. A database that is served from memory has no part in that.
         let is_spared = matches!(work, Work::Reads) && owed == 0;
-        owed >= most || !is_spared && self.backlog.fullness(work) >= 1.0
+        owed >= most
+            || !is_spared && self.totals[work as usize].load(Relaxed) >= self.backlog.limit() as isize
+    }
+
+    /// Follows a change in this database's part.
+    fn count(&self, work: Work, before: usize, after: usize) {
+        let [before, after] = [before, after].map(|owed| owed.min(self.backlog.limit() / DOMINANT) as isize);
+        self.totals[work as usize].fetch_add(after - before, Relaxed);
     }
 
     fn owe(self: &Arc<Self>, work: Work, weight: usize) -> WorkPermit {
@@ -151,7 +161,7 @@ impl WorkPermit {
     pub fn defer(&mut self) {
         if !std::mem::replace(&mut self.is_deferred, true) {
             let before = self.share.owed[self.work as usize].fetch_sub(self.weight, Relaxed);
-            self.share.backlog.count(self.work, before, before - self.weight);
+            self.share.count(self.work, before, before - self.weight);
         }
     }
 
@@ -159,7 +169,7 @@ impl WorkPermit {
     pub fn resume(&mut self) {
         if std::mem::take(&mut self.is_deferred) {
             let before = self.share.owed[self.work as usize].fetch_add(self.weight, Relaxed);
-            self.share.backlog.count(self.work, before, before + self.weight);
+            self.share.count(self.work, before, before + self.weight);
         }
     }
 }
@@ -258,9 +268,22 @@ mod tests {
     #[test]
     fn stuck_reads_shut_out_only_the_databases_that_have_some() {
         let backlog = Arc::new(Backlog::default());
-        let stuck = [(); DOMINANT].map(|()| DatabaseQuota::of(&backlog));
+        let stuck = [(); DOMINANT].map(|()| in_group(&backlog, 0));
         let _permits = stuck.each_ref().map(|share| share.owe(Work::Reads, backlog.limit() / DOMINANT));
         assert!(stuck.iter().all(|share| share.is_exceeded(Work::Reads)));
-        assert!(!DatabaseQuota::of(&backlog).is_exceeded(Work::Reads));
+        assert!(!in_group(&backlog, 0).is_exceeded(Work::Reads));
+    }
+
+    #[test]
+    fn stuck_commits_shut_out_only_the_writers_of_their_group() {
+        let backlog = Arc::new(Backlog::default());
+        let _permits =
+            [(); DOMINANT].map(|()| in_group(&backlog, 1).owe(Work::Commits, backlog.limit() / DOMINANT));
+        assert_eq!([0, 1].map(|group| in_group(&backlog, group).is_exceeded(Work::Commits)), [false, true]);
+        assert_eq!(backlog.fullness(Work::Commits), 1.0);
+    }
+
+    fn in_group(backlog: &Arc<Backlog>, group: u16) -> Arc<DatabaseQuota> {
+        DatabaseQuota::of(backlog, Locator::id_in(group, 1))
     }
 }

@@ -14,11 +14,13 @@ struct SlowReads {
     store: Arc<Memory>,
     delay: Mutex<Duration>,
     reads: AtomicUsize,
+    reads_of_names: AtomicUsize,
 }
 
 #[async_trait::async_trait]
 impl CommitStore for SlowReads {
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
+        self.reads_of_names.fetch_add(key.starts_with(b"name/").into(), Relaxed);
         if key.starts_with(b"deed/") {
             self.reads.fetch_add(1, Relaxed);
             let delay = *self.delay.lock();
@@ -78,4 +80,23 @@ async fn a_slow_group_gets_few_lookups_until_it_answers_quickly_again() {
     // The first quick one does, or most of these would wait too long.
     assert_eq!(ask(200, route(false)).await, (CROWD, CROWD));
     assert_eq!(ask(1200, route(false)).await, (CROWD, CROWD));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_that_is_tried_again_does_not_read_the_name_again() {
+    let stores = Stores::new();
+    let owner = start_on(&stores, "owner").await;
+    let database = Client::connect(&owner, Arc::default()).create("shop").await;
+    let way = Arc::new(SlowReads { store: stores.commits.clone(), ..SlowReads::default() });
+    let guide = unannounced(&stores, "guide", vec![way.clone()]);
+    guide.announce().await.unwrap();
+
+    let name = "shop".parse().unwrap();
+    *way.delay.lock() = Duration::from_secs(5);
+    guide.open(&name, None).await.unwrap_err();
+    assert_eq!(way.reads_of_names.swap(0, Relaxed), 1);
+    guide.open(&name, None).await.unwrap_err();
+    *way.delay.lock() = Duration::ZERO;
+    assert_eq!(guide.open(&name, None).await.unwrap().0, database);
+    assert_eq!(way.reads_of_names.load(Relaxed), 0);
 }

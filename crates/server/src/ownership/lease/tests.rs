@@ -298,3 +298,14 @@ async fn an_idle_holder_loses_nothing_though_its_links_take_a_second_to_wake() {
     sleep(millis(2000)).await;
     assert!(lease.may_be_cut_off());
 }
+
+#[tokio::test(start_paused = true)]
+async fn looks_that_get_through_a_stalled_store_do_not_use_up_the_grace_period() {
+    let seen = Renewal { count: 0, durations: LeaseDurations::LONG };
+    let mut watch = Watch::of(seen);
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    (0..2 * FEWEST_LOOKS).for_each(|_| watch.note(seen, STALLED_LOOK));
+    assert!(!watch.has_run_out(false));
+    (0..FEWEST_LOOKS).for_each(|_| watch.note(seen, STALLED_LOOK / 2));
+    assert!(watch.has_run_out(false));
+}

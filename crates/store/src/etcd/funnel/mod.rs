@@ -7,6 +7,7 @@
 mod batch;
 mod entrance;
 mod line;
+mod lookout;
 mod timetable;
 
 use std::collections::BTreeMap;
@@ -27,10 +28,12 @@ use tokio_rustls::TlsAcceptor;
 pub(super) use self::entrance::Entrance;
 pub use self::entrance::FUNNELS;
 use self::line::Line;
+use self::lookout::Lookout;
+pub(super) use self::lookout::{HOLD, Look, Sighting, View};
 use self::timetable::Overlap;
 use super::Credentials;
 use super::channel::{Channel, Failure, NOT_SENT, PREFIX_BYTES, Socket, WINDOW_BYTES, frame};
-use super::wire::{Request, StatusRequest, TxnRequest, TxnResponse};
+use super::wire::{Request, StatusRequest, TxnRequest};
 use crate::StoreError;
 use crate::hurry::Haste;
 
@@ -64,6 +67,7 @@ struct Member {
     heard: tokio::sync::Mutex<Option<(u64, u64)>>,
     reads: Line,
     writes: Line,
+    lookout: Arc<Lookout>,
 }
 
 impl Funnel {
@@ -119,6 +123,8 @@ impl Shared {
             let mut settings = h2::server::Builder::new();
             settings.initial_window_size(WINDOW_BYTES).initial_connection_window_size(WINDOW_BYTES);
             settings.max_concurrent_streams(CALLS_ON_A_CONNECTION);
+            // A caller that gives up on many calls at once must not be driven to the member.
+            settings.max_pending_accept_reset_streams(CALLS_ON_A_CONNECTION as usize);
             settings.handshake(socket).await.map_err(io::Error::other)
         };
         let mut connection = timeout(HANDSHAKE_LIMIT, greet).await??;
@@ -136,7 +142,7 @@ impl Shared {
         };
         let head = http::Response::builder().header("content-type", "application/grpc");
         let (head, body) = match outcome {
-            Ok(answer) => (head.header("grpc-status", "0"), frame(&answer)),
+            Ok(answer) => (head.header("grpc-status", "0"), answer),
             Err(failure) => {
                 let status = if let Failure::InDoubt(_) = failure { "14" } else { NOT_SENT };
                 let why = failure.to_string().replace(|it: char| !matches!(it, ' '..='~'), "?");
@@ -147,23 +153,27 @@ impl Shared {
         _ = reply.send_response(head, false).and_then(|mut stream| stream.send_data(body, true));
     }
 
-    async fn carry_out(&self, request: http::Request<RecvStream>) -> Result<TxnResponse, Failure> {
+    async fn carry_out(&self, request: http::Request<RecvStream>) -> Result<Bytes, Failure> {
         let (head, body) = request.into_parts();
         let message = read_message(body).await;
         // The caller only wants a sign of life.
         if head.uri.path() == StatusRequest::METHOD {
-            return Ok(TxnResponse::default());
+            return Ok(frame(&()));
         }
         let decline = |why: &str| Failure::NotSent(why.into());
+        let number = |name| head.headers.get(name)?.to_str().ok()?.parse::<u64>().ok();
+        let member = number(PORT).and_then(|port| self.member(port.try_into().ok()?));
+        let member = member.ok_or_else(|| decline("this machine has no such member"))?;
+        if head.uri.path() == Look::METHOD {
+            let look = message.and_then(|it| Look::decode(it).ok());
+            return Ok(frame(&member.lookout.answer(look.ok_or_else(|| decline("it was cut short"))?).await));
+        }
         // One with a field that this release does not know would come out shorter.
         let decode =
             |it: Bytes| TxnRequest::decode(it.clone()).ok().filter(|read| read.encoded_len() == it.len());
         let request =
             message.and_then(decode).filter(|it| head.uri.path() == TxnRequest::METHOD && is_wanted(it));
         let request = request.ok_or_else(|| decline("no funnel takes such a request"))?;
-        let number = |name| head.headers.get(name)?.to_str().ok()?.parse::<u64>().ok();
-        let member = number(PORT).and_then(|port| self.member(port.try_into().ok()?));
-        let member = member.ok_or_else(|| decline("this machine has no such member"))?;
         let (connection, group) = member.group().await.map_err(|why| decline(&why.to_string()))?;
         if number(GROUP) != Some(group) {
             return Err(decline("its member is of another group"));
@@ -173,7 +183,7 @@ impl Shared {
             true => (&member.reads, Haste::Unhurried),
             false => (&member.writes, Haste::Pressing),
         };
-        line.call(request, connection, if haste == heeded { haste } else { Haste::Usual }).await
+        Ok(frame(&line.call(request, connection, if haste == heeded { haste } else { Haste::Usual }).await?))
     }
 
     fn member(&self, port: u16) -> Option<Arc<Member>> {
@@ -181,9 +191,10 @@ impl Shared {
         if let Some(member) = members.get(&port) {
             return Some(member.clone());
         }
-        let channel = Arc::new(Channel::new(&(self.url_at)(port)?, &self.credentials).ok()?);
+        let channel = Arc::new(Channel::new(&(self.url_at)(port)?, &self.credentials).ok()?.patient());
         let [reads, writes] = [Overlap::None, Overlap::Half].map(|it| Line::start(channel.clone(), it));
-        let member = Member { channel, heard: Default::default(), reads, writes };
+        let lookout = Lookout::start(channel.clone());
+        let member = Member { channel, heard: Default::default(), reads, writes, lookout };
         Some(members.entry(port).or_insert(member.into()).clone())
     }
 }
