@@ -38,14 +38,20 @@ impl CommitStore for SlowReads {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_slow_group_gets_few_lookups_until_it_answers_quickly_again() {
+/// The owner of `shop`, its id, and another server with its way to the store.
+async fn shop_and_guide() -> (Arc<Node>, DatabaseId, Arc<SlowReads>, Arc<Node>) {
     let stores = Stores::new();
     let owner = start_on(&stores, "owner").await;
     let database = Client::connect(&owner, Arc::default()).create("shop").await;
     let way = Arc::new(SlowReads { store: stores.commits.clone(), ..SlowReads::default() });
     let guide = unannounced(&stores, "guide", vec![way.clone()]);
     guide.announce().await.unwrap();
+    (owner, database, way, guide)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_group_gets_few_lookups_until_it_answers_quickly_again() {
+    let (_owner, database, way, guide) = shop_and_guide().await;
 
     // How many reads a crowd causes, and how many of it are shown the way.
     let ask = async |delay: u64, question: Cluster| {
@@ -84,12 +90,7 @@ async fn a_slow_group_gets_few_lookups_until_it_answers_quickly_again() {
 
 #[tokio::test(start_paused = true)]
 async fn an_open_that_is_tried_again_does_not_read_the_name_again() {
-    let stores = Stores::new();
-    let owner = start_on(&stores, "owner").await;
-    let database = Client::connect(&owner, Arc::default()).create("shop").await;
-    let way = Arc::new(SlowReads { store: stores.commits.clone(), ..SlowReads::default() });
-    let guide = unannounced(&stores, "guide", vec![way.clone()]);
-    guide.announce().await.unwrap();
+    let (_owner, database, way, guide) = shop_and_guide().await;
 
     let name = "shop".parse().unwrap();
     *way.delay.lock() = Duration::from_secs(5);
