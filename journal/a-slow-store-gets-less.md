@@ -12,7 +12,7 @@ A short fault in an etcd group started a state that fed itself. Four scripts sho
 | `dead_group_shuts_out_other_groups_writers` | another group loses its majority | no write for 8 to 12 s, in the tester's runs | 0.1 s, and no error (load 57) |
 | `robbed_group_is_kept_down_by_other_cells` | 77 servers, voters with 0.115 of a core, robbed of that for 6 s | 25 s or more lost, in the tester's runs | [see below](#the-robbed-group) |
 
-Each figure is one run of a debug build, on 32 cores that others shared. The load is the machine's, over a minute. The first three rows were measured after the first step below.
+Each figure is one run of a debug build, on 32 cores that others shared. The load is the machine's, over a minute. The first three rows were measured after the first step below, and the first again at the end, with the same result (load 115).
 
 ## What was built
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use pagefold_store::etcd::{Credentials, MemberClient};
 use pagefold_store::{CommitStore, Etcd, Guard, Op, Write};
 use pagefold_tests::*;
+use rustix::fs::{CWD, RenameFlags};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -96,8 +97,10 @@ fn a_full_etcd_refuses_commits_serves_reads_and_resumes() {
     let shop = pagefold.open("shop");
     shop.run("CREATE TABLE t(a)");
     let [packs, away] = ["packs", "away"].map(|name| pagefold.data().join(name));
-    fs::rename(&packs, &away).unwrap();
-    fs::write(&packs, "").unwrap();
+    // In one step, or the server may make the folder anew in between.
+    let swap = || rustix::fs::renameat_with(CWD, &packs, CWD, &away, RenameFlags::EXCHANGE).unwrap();
+    fs::write(&away, "").unwrap();
+    swap();
 
     let insert = || shop.execute("INSERT INTO t VALUES (randomblob(500000))", []);
     let (runtime, member) = (Runtime::new().unwrap(), MemberClient::new(&etcd.url, &Credentials::default()));
@@ -114,8 +117,7 @@ fn a_full_etcd_refuses_commits_serves_reads_and_resumes() {
     assert!(!size().has_alarm);
     assert_eq!(shop.number("SELECT count(*) FROM t"), saved);
 
-    fs::remove_file(&packs).unwrap();
-    fs::rename(&away, &packs).unwrap();
+    swap();
     eventually("commits are taken again", || insert().is_ok());
     pagefold.kill();
     pagefold.start();
