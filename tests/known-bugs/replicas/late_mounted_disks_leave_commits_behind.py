@@ -4,8 +4,8 @@ there, and commits. The operator then goes back to the real disks, as docs/repai
 
 Breaks: a confirmed commit is never lost.
 
-Cause: three machines with empty folders can't tell a first start from a late mount, and a new group refuses only the names that the
-pack store has (server/src/provenance/seeding.rs).
+Cause: three machines with empty folders can't tell a first start from a late mount, and a new group refuses only the names that
+the pack store has (server/src/provenance/seeding.rs).
 
 Control: the disks are mounted before the first boot.
 """
@@ -40,4 +40,4 @@ if not CONTROL:
 site.power_on()
 need(60, lambda: rows("shop", 12) == "first", "the real disks")
 is_there = sql("blog", "SELECT count(*) + 1 FROM posts")
-verdict(is_confirmed and not is_there, f"the commit was confirmed: {bool(is_confirmed)}; it is there: {bool(is_there)} ({sql.error})")
+verdict(is_confirmed and not is_there, f"confirmed: {bool(is_confirmed)}; it is there: {bool(is_there)} ({sql.error})")
