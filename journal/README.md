@@ -36,6 +36,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Large commits that left gigabytes of holes](holes.md)
 - [A trusted core that a reader can find](trusted-core.md)
 - [A `BEGIN IMMEDIATE` without a round trip](deferred-begin.md). **Superseded:** it was [undone](bugs/deferred-begin-opens-nothing.md).
+- [What page 1 makes up is validated](whole-version-reads.md)
 
 ## Ids
 
@@ -67,6 +68,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [A wait that nobody finishes](abandoned-waits.md)
 - [Ending a hold on the lock](ending-a-hold.md)
 - [SQLite does its own `auto_vacuum`](real-auto-vacuum.md)
+- [Names for holds](names-for-holds.md)
 
 ## Errors that reach the application
 
@@ -78,6 +80,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [A local file whose commit is in doubt is barred to every SQLite](barred-files.md)
 - [Telling damage from a conflict, and from an outage](damage.md)
 - [Ending the losses by rule: where it stands](losses-by-rule.md)
+- [A failure comes where the program hears it](failures-that-are-heard.md)
 
 ## Frameworks, packages and unchanged programs
 
@@ -91,6 +94,8 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [The packages are also tested on the newest Python, Node and drivers](newest-drivers.md)
 - [Packages that install anywhere, an image and a chart](packages-everywhere.md)
 - [The gateway: many tokens in one process](gateway.md)
+- [In Node, a transaction with no name takes the lock to write](unnamed-takes-the-lock.md)
+- [A stream starts clean, and a failed one stays failed](gateway-streams.md)
 
 ## Speed
 
@@ -128,6 +133,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Batches, and what else a large database shows](large-databases.md)
 - [Keeping a snapshot pinned while it is in use](pins.md)
 - [Slow and stalled requests to S3](slow-s3.md)
+- [Digests that keep up](digests-in-time.md)
 
 ## Time
 
@@ -136,6 +142,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Two clocks date each commit](two-clocks.md)
 - [No date ever deletes](no-date-deletes.md)
 - [Order comes from counts](name-counts.md)
+- [A count for each database](a-count-for-each-database.md)
 
 ## Ownership, failover and overload
 
@@ -192,6 +199,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [A recovery calls the old cluster](calling-the-old-cluster.md). **Partly superseded** by [two-histories.md](two-histories.md): the operator's word.
 - [A second region](second-region.md)
 - [A promotion or a recovery that may leave two histories needs a word of its own](two-histories.md)
+- [A promotion rests on a numbered term](terms.md)
 
 ## Security, tenants and auditing
 
@@ -208,6 +216,10 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [The console's wrong answers](console-answers.md)
 - [Tools don't guess](tools-do-not-guess.md)
 - [A command's success is true](true-success.md)
+- [Every change expires, and names its database](changes-expire.md)
+- [A database's settings are one value](settings-are-one-value.md)
+- [What a purge can't find must not last](working-copies.md)
+- [A step's foreign keys are never guessed](foreign-keys-of-steps.md)
 
 ## The server's structure
 

@@ -11,6 +11,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [An adopted checkpoint could claim a held database's next layer](admin-token-destroys-held-history.md)
 - [A forged checkpoint made a backup delete what it had](admin-token-empties-backup.md)
 - [A name was created twice behind a proxy that etcd advertised](advertised-proxy-hides-restart-of-etcd.md)
+- [One wrong date in a recovery or on a follower deleted history for good](another-clusters-date-deletes.md)
 - [Any page with status 200 was an empty listing](any-page-is-an-empty-listing.md)
 - [Django's `atomic()` succeeded with nothing saved](atomic-hides-failed-undo.md)
 - [One ATTACH sent the token to any host](attach-leaks-token.md)
@@ -18,6 +19,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A new table beside an attached database leaves free pages (partly open)](attached-schema-change-leaves-free-pages.md)
 - [A database that was attached to `:memory:` ignored its busy timeout](attached-to-memory-ignores-busy-timeout.md)
 - [A lost commit with nothing to save was interrupted in an attached database](attached-unchanged-write-is-interrupted.md)
+- [An authorizer made a saved write throw, and an unknown outcome lose its code](authorizer-throws-for-saved-write.md)
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless (since closed)](auto-vacuum-is-not-harmless.md)
 - [A backup that went on after a promotion gave back the old region's state](backup-after-promotion-gives-old-state.md)
 - [A backup lacked a database that was renamed during the run](backup-misses-renamed-database.md)
@@ -26,6 +28,8 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A backup succeeded with nothing just after a loss of the commit store](backup-passes-over-lost-databases.md)
 - [A bare mount point passed for an empty store](bare-mount-point-passes-for-empty-store.md)
 - [A server whose pack mount was missing folded into the bare mount point](bare-mount-swallows-commits.md)
+- [The `BEGIN` after a failed transaction failed too](begin-fails-after-failure.md)
+- [The benchmark could check a database before all runs had ended](benchmark-checks-too-early.md)
 - [`blame` named an unrelated commit as a delete](blame-invents-delete-before-new-key.md)
 - [`blame` named an innocent commit across a lost interval](blame-names-wrong-author-after-gap.md)
 - [What a deterministic function read through a blob was not validated (since closed)](blob-in-function-not-validated.md)
@@ -38,6 +42,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A busy `COMMIT` rolled back after a failed flush of FTS5](busy-commit-rolls-back-after-failed-flush.md)
 - [`transaction(fn)` was busy after it had committed](busy-hook-hides-commit.md)
 - [Writers of a busy row waited out their timeouts, while all others took a moment](busy-row-starves-behind-ids.md)
+- [A version inside the window was refused while its server was overloaded](busy-server-refuses-good-version.md)
 - [A fork's token learnt which pages hidden versions had changed](cache-claim-shows-hidden-changes.md)
 - [`recover` took anybody's answer for the old cluster's](call-takes-any-answer.md)
 - [The caller's clock decided what `-5m` and `+90d` meant](callers-clock-decides-now.md)
@@ -46,6 +51,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [`recover` missed the checkpoints that were left in the first cell](checkpoints-left-in-first-cell.md)
 - [A forked child kept a dead holder's lock for 3 s](child-keeps-dead-holders-lock.md)
 - [A child with its parent's process id took a sibling's commit for its own](child-with-parents-pid-takes-commit.md)
+- [A statement's claim swapped its lock for an earlier one, and its returned row was lost](claim-takes-an-earlier-lock.md)
 - [The fork in which rows are cleared was in another scope](clearing-fork-is-in-another-scope.md)
 - [A clock that was ahead for a moment dated all later commits (partly open)](clock-glitch-misdates-idle-databases.md)
 - [The extension closed one of a daemon's files](closed-descriptors-are-reused.md)
@@ -69,13 +75,16 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [The console confused some unusual values](console-confuses-unusual-values.md)
 - [Invalid text could start a new cell in the console's CSV](console-csv-splits-invalid-text.md)
 - [The console showed and saved misleading answers](console-misleads.md)
+- [The console showed no rows, a turned note and a stale "latest"](console-pages-notes-and-badge-mislead.md)
 - [The console showed a part of a row's history as all, and another database for a link](console-shows-part-or-stranger.md)
+- [A listed table got loose ids if one commit copied it and gave its name to a third](copied-table-gets-loose-ids.md)
 - [A template that was copied to a new listed file was ignored](copied-template-is-ignored.md)
 - [A copied tombstone erased the follower's copy](copied-tombstone-erases-followers-copy.md)
 - [A copy of etcd behind a proxy passed for its original](copy-behind-proxy-deletes-packs.md)
 - [A copy in its original's very place deleted packs](copy-in-originals-place-deletes-packs.md)
 - [A fork or a copy kept deleted rows' integer keys](copy-keeps-deleted-integer-keys.md)
 - [Two more kinds of copy deleted their original's packs](copy-of-old-lone-server-deletes-packs.md)
+- [A copy on new disks collected its original's history](copy-on-new-disks-collects-history.md)
 - [A corrected clock cost `at=` for a whole boot](corrected-clock-costs-whole-boot.md)
 - [A crafted file made `diff` and `blame` take quadratic time](crafted-file-stalls-diff-and-blame.md)
 - [A database of two pages took the console's memory](crafted-schema-kills-console.md)
@@ -83,6 +92,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A transaction that also wrote a local file was saved in Pagefold alone](crash-in-commit-saves-one-file.md)
 - [A server's first creation failed while the pack store was down](creation-fails-in-pack-outage.md)
 - [A commit to large pages with millions of rows was refused under the lock, and lost returned rows](crowded-pages-refuse-holder.md)
+- [A file of current pages outlasted a purge](current-pages-outlast-purge.md)
 - [Beside an open cursor, a connection kept pages that its commit's version does not have](cursor-keeps-unproved-pages.md)
 - [A power cut during the first start left something that never started](cut-in-first-start.md)
 - [A source that was cut off went on after a promotion](cut-off-source-acknowledges-after-promotion.md)
@@ -90,6 +100,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [One damaged pack in a backup kept a held database's later commits out (partly open)](damaged-backup-of-held-refused.md)
 - [A damaged page in one etcd member's store was copied to a second, and both crashed (partly open)](damaged-page-spreads.md)
 - [A date that was behind from a boot showed later commits](date-behind-from-boot.md)
+- [`dbshell` applied its start-up file and its options to a database in memory](dbshell-init-file-runs-in-memory.md)
 - [`dbshell` worked in memory when it could not open the database](dbshell-runs-in-memory.md)
 - [With `SQLITE_DEBUG`, repeating a lost `COMMIT` behind a database in memory aborted the process](debug-build-aborts-at-repeated-commit.md)
 - [With `SQLITE_DEBUG`, a conflict in a commit of two files was an I/O error (partly open)](debug-build-calls-conflict-io-error.md)
@@ -108,8 +119,10 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A management command was left half done](django-command-is-left-half-done.md)
 - [Django stayed read-only after `reading()`](django-stays-read-only.md)
 - [A Django `TestCase` with a mirror waited for its own lock](django-test-waits-for-its-mirror.md)
+- [Django's tests wrote real tenants, or were denied](django-tests-write-real-tenants.md)
 - [Three gaps in the Django backend](django-with-autocommit-off.md)
 - [After one doubt, a process could read no earlier version until it restarted](doubt-bars-old-versions.md)
+- [A transaction that a trigger had rolled back went on through the gateway](drizzle-failed-transaction-is-saved-by-half.md)
 - [A drop ended the feed on a follower](drop-ends-feed-on-follower.md)
 - [`drop --forever` said "Dropped for good" and deleted nothing](drop-forever-deletes-nothing.md)
 - [A drop that got the date of an earlier one was undone by the next open](drop-with-same-date-is-undone.md)
@@ -128,12 +141,15 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A backup's encryption settings stopped the supervisors' Ceph](encryption-variable-stops-own-ceph.md)
 - [The end of `follow` in a stall stops the source](end-of-follow-in-stall-stops-source.md)
 - [Commits that were under way as a token ended reported an unknown outcome (partly open)](ended-grant-leaves-outcome-unknown.md)
+- [A transaction whose hold had been ended was run again, and saved](ended-hold-is-run-again.md)
+- [An ended holder could commit an attached file, go on writing, or get a plain error](ended-holder-is-not-stopped.md)
 - [A transaction that had ended could be given the lock after a move](ended-transaction-gets-lock.md)
 - [A tenant's endless trigger stalled `pagefold sql`](endless-trigger-stalls-sql.md)
 - [`follow` copied an erased database back](erased-database-returns-to-follower.md)
 - [An erased twin came back live](erased-twin-comes-back-live.md)
 - [An erasure missed a lost database that a recovery had only fenced](erasure-misses-fenced-copy.md)
 - [etcd's log was bounded by entries and not by bytes](etcd-log-fills-its-disk.md)
+- [etcd's log kept an erased row without bound](etcd-log-keeps-erased-rows.md)
 - [`recover` leaves no tombstone for a drop whose time is up (since closed)](expired-drop-gets-no-tombstone.md)
 - [`export` followed another's link, and lost an access control list](export-borrows-rights.md)
 - [An export opened a private file to everyone](export-opens-private-file.md)
@@ -142,6 +158,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A recovery that had failed blocked every planned promotion](failed-recovery-blocks-promotion.md)
 - [`recover --release` printed no report if the release failed](failed-release-hides-report.md)
 - [A returned row of just over 16 MiB was lost if `TMPDIR` was unusable (since closed)](failed-spill-loses-returned-row.md)
+- [In Python, a failed transaction's queries succeeded without its own rows](failed-transaction-misses-own-rows.md)
 - [A failed transaction in Node outlasted its request (since closed)](failed-transaction-outlasts-request.md)
 - [A failover lost a row that `RETURNING` had given](failover-loses-returned-row.md)
 - [A sound schema was called corrupt, or changed](false-corrupt-schema.md)
@@ -152,6 +169,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A date that is a little ahead refuses the oldest part of the window (since closed)](fast-clock-refuses-window.md)
 - [An owner whose date had stepped ahead died before it was overruled](fast-owner-dies-before-verdict.md)
 - [What a test of the functions that run once, and of the drivers' guards, found](faults-of-locked-functions.md)
+- [A feed from a time passed over drops](feed-from-time-passes-over-drops.md)
 - [The feed took an application's table for a full-text index](feed-leaves-out-own-table.md)
 - [The feed mistook one break in a history for another](feed-mistakes-breaks.md)
 - [The feed knew drops and undrops only from the log](feed-trusts-only-the-log.md)
@@ -161,6 +179,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A new process gave up after 2 s if the first server that it tried was down](first-contact-cuts-timeout.md)
 - [A server's first creation failed for one damaged name, and held up other opens](first-creation-reads-too-much.md)
 - [A cluster with no database refuses any pack store but its first (since closed)](first-start-fixes-the-store.md)
+- [A link that came back during a promotion left two histories](flapping-link-outdates-attestation.md)
 - [One flipped bit spread to a second member, and the sound one was erased](flipped-bit-spreads-and-loses-commit.md)
 - [Commits that were folded could stay out of every checkpoint](fold-parted-from-checkpoint.md)
 - [A large transaction lost to another table's sequence after a fold](folded-sequence-is-a-conflict.md)
@@ -174,20 +193,26 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Layers that overlapped, or a false count of free pages, passed `verify --all`](forged-manifest-passes-verify.md)
 - [An admin could have a held database come back with another history](forged-packs-replace-held.md)
 - [A fork or a copy of a template gave a new tenant deleted rows](fork-gives-tenant-deleted-rows.md)
+- [`fork` left a hidden copy in the follower, and for good if it was interrupted](fork-leaves-hidden-copy.md)
 - [A fork could take the id of a neighbour's packs](fork-overwrites-neighbours-packs.md)
 - [A forked child hung on a mutex of its parent](forked-child-deadlocks.md)
 - [Forked children drew the same random numbers](forked-children-draw-same-numbers.md)
+- [`locks --end` said that a frozen holder was ended, and it then committed](frozen-holder-is-said-to-be-ended.md)
 - [A standby that was frozen for seconds served an old copy of etcd](frozen-standby-serves-old-copy.md)
 - [While Ceph is full, a gateway that is restarted does not come up (open)](full-ceph-is-unreadable-after-restart.md)
 - [A lone server whose disk is full of history does not collect it (open)](full-disk-is-never-collected.md)
 - [A commit that finds the log full ignores its busy timeout (open)](full-log-ignores-busy-timeout.md)
 - [A scope that had filled its part of the log could not drop a database](full-log-refuses-drop.md)
+- [A function without its lock could still change the schema](function-changes-schema-by-unguarded-read.md)
+- [`transaction(db, fn)` returned though a caught error had undone its changes](function-confirms-lost-migration.md)
 - [A repeatable function lost an update that it had read on a second connection](function-reads-on-second-connection.md)
 - [`transaction(fn)` returned a value though nothing was saved](function-returns-after-rollback.md)
+- [A function committed by what its thread had read](function-saves-what-its-thread-read.md)
 - [Four ways past the guards of `transaction(fn)`](function-slips-past-guards.md)
 - [Functions stalled beside other work of their own process](functions-stall-beside-their-own-process.md)
 - [A lock that was dated ahead never ran out](future-lock-hangs-backup.md)
 - [Gaps in the new guards of the packages, `migrate` and `import`](gaps-in-the-guards-of-packages-and-migrate.md)
+- [A gateway that alone checked tokens let a fork's tenant read its parent's past](gateway-alone-shows-parents-past.md)
 - [A view that gathered two transactions was left half done (since closed)](gathered-transactions-half-done.md)
 - [A database that was given up came back live](given-up-database-comes-back-live.md)
 - [Giving up a name dropped later commits](given-up-name-drops-later-commits.md)
@@ -199,12 +224,15 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A half-made change of monitors cost a sound one its store or its vote](half-made-changes-of-monitors.md)
 - [A sound schema was called corrupt after an outage](half-schema-is-called-corrupt.md)
 - [In an outage `run` did not count notes that were written by hand](handwritten-note-in-outage.md)
+- [`PRAGMA user_version` could be stale beside a progress handler, or in plain mode](header-is-stale-with-no-hook-left.md)
+- [A held database kept a follower from being repaired](held-database-ends-follower.md)
 - [A database that was just over `--max-history-size` took no commit ever again](history-limit-never-lifts.md)
 - [`--history` turned off the check for missing commits](history-option-hides-missing-commits.md)
 - [The one writer's new table is busy in a file that is mostly free pages (open)](holder-is-busy-in-hollow-file.md)
 - [A `locked` transaction was not told that it had lost the lock](holder-is-not-told-of-lost-lock.md)
 - [Large commits still undid each other if their writers held locks](holders-large-commits-undo-each-other.md)
 - [A pattern with no folder missed the next release, and a child took a copy for the database (since closed)](home-of-a-pattern-is-lost.md)
+- [A cache disk that hung stopped folds, or all of a server's commits](hung-cache-disk-stops-commits.md)
 - [One cell's hung pack store stopped the folds and commits of the others](hung-cell-stops-all-folds.md)
 - [Large commits to a hung cell shut out the tenant's large commits in a healthy one (partly open)](hung-cell-takes-upload-memory.md)
 - [`import` calls some sound files damaged (since closed)](import-calls-sound-files-damaged.md)
@@ -216,9 +244,12 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [An interrupted `COMMIT` hung, or failed the next query](interrupted-commit.md)
 - [An interrupted `drop` left the name listed](interrupted-drop-stays-listed.md)
 - [After an interrupted reset, a driver's `commit()` succeeds with nothing saved (since closed)](interrupted-reset-loses-transaction.md)
+- [A loop saved its old rows over another's commit](iterator-saves-over-anothers-commit.md)
+- [JDBC saved the later writes of a failed transaction alone](jdbc-saves-half.md)
 - [A job outside `run` wrote a local file in the place of one that was named in full](job-writes-named-file-locally.md)
 - [The link that bars a new file failed `chmod *`](journal-link-breaks-chores.md)
 - [With `journal_mode=OFF`, half of a failed statement was committed](journal-off-commits-half-a-statement.md)
+- [After a jump, a connection from another thread saved part of a failed transaction](jump-spoils-connection-at-same-address.md)
 - [After a jump out of a busy handler, the thread's other connections saved transactions in part](jump-spoils-threads-other-connections.md)
 - [A holder lost its lock when the key of its former token was removed](key-rotation-costs-renewed-lock.md)
 - [Keys in a bucket's URL turned its encryption off](keys-in-url-drop-encryption.md)
@@ -227,6 +258,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Without our package, Knex confirmed a commit that had lost a conflict](knex-alone-confirms-lost-commit.md)
 - [Knex confirmed a commit that had lost](knex-commit-loses-in-silence.md)
 - [A transaction of Knex's that had lost went back into the pool](knex-loser-stays-in-the-pool.md)
+- [A transaction that `knex.raw` or `node:sqlite` began lost other requests' confirmed writes](knex-raw-begin-loses-confirmed-writes.md)
 - [A lone Knex write took a function's lock](knex-write-takes-lock-after-pause.md)
 - [With `SQLITE_DEBUG`, SQLite 3.44 aborts if tracing is turned off beside an open statement (open)](known-debug-build-aborts-as-tracing-stops.md)
 - [A database that was attached to one in memory answered from the past (since closed)](known-exclusive-mode.md)
@@ -272,10 +304,12 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A holder that had lost the lock and changed nothing was not told (since closed)](lost-mutex-commit-succeeds.md)
 - [A backup without its README was taken for a pack store](lost-readme-changes-history.md)
 - [A lost `RELEASE` costs a false I/O error later (since closed)](lost-release-fails-later-use.md)
+- [A local file kept its part of an unsaved commit, if the super-journal was lost](lost-super-journal-keeps-unsent-part.md)
 - [After a recovery from a live cluster, the time of a lost commit gave an older state](lost-times-answer-after-recovery.md)
 - [`at=` answered by dates that were known to be wrong](measured-steps-are-forgotten.md)
 - [Merges starved a slow writer that retried on new connections](merges-starve-reader.md)
 - [The metrics port showed tenants' names to anyone](metrics-show-names.md)
+- [`migrate` ran every step with foreign keys off, and did not say so](migrate-doubles-rows-without-foreign-keys.md)
 - [`migrate` misread or refused ordinary folders](migrate-doubts-ordinary-folders.md)
 - [`migrate` filled a tenant whose copy was unfinished](migrate-fills-unfinished-tenant.md)
 - [`migrate` forgot the steps whose files were deleted](migrate-forgets-deleted-steps.md)
@@ -301,6 +335,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Sound OSDs were formatted](new-monitors-erase-every-osd.md)
 - [A new owner whose date had just stepped misdated commits, and nothing said so](new-owner-with-stepped-clock.md)
 - [A reader that is paused as it begins loses its snapshot after 8 s (open)](new-snapshot-lapses-early.md)
+- [A new stream answered by an earlier stream's schema](new-stream-sees-old-schema.md)
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](new-table-is-taken-for-a-rollback.md)
 - [After a new token, an open waited out an outage](new-token-makes-open-wait.md)
 - [A Node request answered inside a transaction that then lost (since closed)](node-answer-before-lost-commit.md)
@@ -318,10 +353,12 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [In Node, what was left of a lost attempt wrote beside its repeat](node-retry-saves-twice.md)
 - [In Node, a job that scheduled its own next run grew slower each time](node-retry-slows-for-ever.md)
 - [A script inside a Node transaction ruled out a repeat (since closed)](node-script-in-transaction.md)
+- [`node:sqlite` lacked two cures that better-sqlite3 had](node-sqlite-backup-never-ends.md)
 - [Under `run` a note could be emptied](note-is-emptied-by-descriptor.md)
 - [Nothing checks that a function is repeatable (open)](nothing-checks-a-repeatable-function.md)
 - ["Now" went by the caller's clock](now-is-the-callers.md)
 - [`query_only=-1` left a connection read-only](odd-query-only-sticks.md)
+- [An older command dropped a manifest's new field](old-backup-drops-disputed-times.md)
 - [An old cluster went on taking commits after its database was recovered (since closed)](old-cluster-commits-after-recovery.md)
 - [Programs of 23cab19 met checkpoints that they could not read](old-commands-harm-newer-checkpoints.md)
 - [An extension of 5645dc8 could corrupt a database through upgraded servers](old-extension-corrupts-through-new-servers.md)
@@ -335,6 +372,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [An older SQLAlchemy object gave a function's queries old data](older-object-answers-queries.md)
 - [One full, read-only or slightly damaged disk kept the two sound machines down](one-bad-disk-keeps-cluster-down.md)
 - [One cell that was down stopped every backup and `undrop`](one-cell-down-stops-all-backups.md)
+- [One tenant's clock spoke for all, and a local writer had no second clock](one-clock-speaks-for-others.md)
 - [Answers waited for another database's write, or for another tenant's throttle](one-database-delays-anothers-answers.md)
 - [A listed file was not one database](one-file-one-database.md)
 - [Two URLs of one etcd member counted as two replicas](one-member-counts-twice.md)
@@ -370,6 +408,9 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop](paused-server-gives-name-back.md)
 - [A paused source acknowledged a commit after a forced promotion](paused-source-acknowledges-after-promotion.md)
 - [PHP could never begin again after a late `ROLLBACK`](pdo-is-stuck-after-late-rollback.md)
+- [PDO's `fetchAll()` gave only the first rows](pdo-list-is-cut-short.md)
+- [PDO gave the id of a row that was not saved, and no later call failed](pdo-returning-is-lost-unheard.md)
+- [Pools kept connections to a database that was gone](pools-stay-dead-after-undrop.md)
 - [What a program printed to a closed stream went to the server](printing-reaches-the-server.md)
 - [A query in a profile callback ended a failed transaction unseen](profile-callback-ends-transaction.md)
 - [A query in a profile callback was an I/O error (partly open)](profile-callback-meets-our-pragma.md)
@@ -387,10 +428,14 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A purge succeeded while the follower kept the bytes](purge-misses-follower.md)
 - [A purge in a follower missed copies that were nobody's relatives](purge-misses-followers-copies.md)
 - [A purge left a deleted row in the first cell](purge-misses-packs-in-first-cell.md)
+- [A purge missed relatives that had their own copies of its packs](purge-misses-parted-relatives.md)
+- [A purge succeeded while a cancelled retirement's copy was on its way](purge-misses-retirements-late-copy.md)
 - [A purge overlooked two caches, and waited for one that did not exist](purge-mistakes-caches.md)
 - [A purge passed over forks that it could not name](purge-passes-over-forks.md)
 - [An erasure succeeded and left the row](purge-succeeds-without-proof.md)
 - [A purge took the source for its follower](purge-takes-source-for-follower.md)
+- [Python's client saves the rest of a transaction after an error of the network (open)](python-goes-on-after-lost-connection.md)
+- [Python's client saved the rest of a transaction that the gateway had ended](python-saves-half-a-transaction.md)
 - [`query` altered its answers](query-alters-answers.md)
 - [`query` could not read a token from a pipe](query-cannot-read-piped-token.md)
 - [`query` gave partial totals while only some databases had come back](query-in-partial-recovery.md)
@@ -407,9 +452,12 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A recovered source forgot that its fence was sealed](recovered-source-forgets-seal.md)
 - [A fenced source took writes after a recovery in place](recovered-source-takes-writes.md)
 - [`recover` called the old cluster without TLS](recovery-calls-in-clear-text.md)
+- [`recover --from` copied a live cluster with no word](recovery-from-live-store-never-asks.md)
 - [A recovery lost its lock to the end of another, and went on without it](recovery-goes-on-without-lock.md)
+- [After a recovery, an unfinished copy passed for a tenant](recovery-hides-unfinished-copy.md)
 - [`query` skipped a database that `recover` had left out](recovery-leaves-names-out.md)
 - [A recovery left a second group behind its stamp](recovery-leaves-second-group-behind.md)
+- [With relays, a recovery lost far more than a minute, and then the log filled](recovery-loses-more-than-a-minute.md)
 - [After a loss of etcd, `recover` passed over a cell that was not mounted](recovery-passes-over-unmounted-cell.md)
 - [`recover --from` brought back live what a later region had dropped](recovery-revives-dropped-twin.md)
 - [`recover --from` took an empty pack store, and repaired nothing](recovery-takes-empty-store.md)
@@ -421,7 +469,9 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A count that was interrupted beside a cursor left half of a transaction to be saved](refused-count-outlasts-rollback.md)
 - [A refused fork entered another tenant's log](refused-fork-enters-neighbours-log.md)
 - [A Node function that was refused for awaiting saved its second half](refused-function-goes-on-writing.md)
+- [A grant that was refused at the last moment kept the lock for 3 s](refused-grant-keeps-the-lock.md)
 - [An outcome was called unknown while the commit could still be saved](refused-question-leaves-commit-alive.md)
+- [A request that was refused unread left its transaction open](refused-request-leaves-stream-open.md)
 - [A paused server carries out an `undrop` that another has refused (since closed)](refused-undrop-is-carried-out.md)
 - [A rehearsal's fork was in another scope](rehearsal-in-another-scope.md)
 - [A fork of a database that a relay had just taken over failed `verify` for good](relay-takes-over-without-digests.md)
@@ -434,6 +484,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [`recover --release` fails for a dropped fork that it has itself passed over (open)](release-waits-for-expired-fork.md)
 - [A commit with an attached file failed once a working directory had been removed](removed-folder-fails-commit.md)
 - [A second server started on a folder whose lock file had been removed](removed-lock-file-admits-second-server.md)
+- [Under `--never-asks`, Go removed a listed file and the next tenant got its rows](removed-note-comes-back-with-data.md)
 - [`recover --from` takes a bare mount point for a new pack store (since closed)](repair-marks-bare-mount.md)
 - [A repair passed over a dropped database that no checkpoint described](repair-passes-over-dropped-database.md)
 - [A repair did nothing if the checkpoints were lost too](repair-without-checkpoint-exits-0.md)
@@ -445,16 +496,18 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A repeated function saved its object over the winner's row](repeat-keeps-lost-id.md)
 - [Django's repeat saved the lost attempt's `request.user` (since closed)](repeat-keeps-lost-user.md)
 - [Django's repeat kept what the lost attempt had refreshed, and its parents (since closed)](repeat-keeps-refreshed-values.md)
+- [A batch that was run again began under the pragmas of its lost attempt](repeated-batch-keeps-its-pragmas.md)
 - [A repeated `drop --forever` destroyed an earlier database of that name](repeated-erasure-destroys-other-database.md)
 - [A repeated `undrop --replace` brought back what it had replaced](repeated-undrop-brings-back-stand-in.md)
 - [`undrop --replace` swapped the other database back in when it was run again](repeated-undrop-swaps-back.md)
+- [The gateway's `replace` read a blob as UTF-8 in a UTF-16 database](replace-differs-in-utf16.md)
 - [`undrop --replace` dropped one database and could bring back neither](replace-over-limit-leaves-none.md)
 - [A follower's replaced copy passed for a drop](replaced-copy-passes-for-drop.md)
 - [Removing or replacing a listed file did nothing, and said nothing (since closed)](replaced-file-keeps-old-data.md)
 - [`migrate` gave a tenant step 4 without step 3](replaced-step-hides-deleted-one.md)
 - [A request whose first effect came inside a transaction was left half done (since closed)](request-left-half-done.md)
 - [A request in Node read, or joined, another's attempt (since closed)](request-meets-anothers-attempt.md)
-- [After one boot in 1970, no drop ever ended (partly open)](reset-clock-keeps-drops-for-ever.md)
+- [After one boot in 1970, no drop ever ended](reset-clock-keeps-drops-for-ever.md)
 - [A live holder lost its lock with its connection (since closed)](reset-connection-loses-lock.md)
 - [A restart with a date that was ahead refused part of the window](restart-ahead-refuses-window.md)
 - [After a restart with a date that is behind, a lone server refuses fresh versions (since closed)](restart-behind-refuses-window.md)
@@ -490,14 +543,19 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [`pagefold run` took minutes to start with hundreds of patterns](run-is-slow-with-many-patterns.md)
 - [`pagefold run` made an ignored SIGPIPE fatal](run-makes-sigpipe-fatal.md)
 - [What `pagefold run` needs and leaves got in the way](run-trips-over-its-own-signs.md)
+- [`recover` missed a live cluster whose servers had the same names](same-pod-names-hide-live-cluster.md)
 - [A write of what an old snapshot held succeeded, and was not saved](same-value-write-is-lost.md)
 - [`save()` inside Django's `iterator()` is left half done (open)](save-inside-iterator.md)
+- [A script whose outcome was unknown was called "not run"](saved-script-is-called-not-run.md)
 - [A program with a savepoint for each item was told that a lost transaction had committed](savepoints-go-on-after-lost-transaction.md)
 - [A write beside slow changes of the schema waited many times its busy timeout (partly open)](schema-changes-outlast-busy-timeout.md)
 - [Pragmas answered from a page 1 that no version has](schema-version-meets-skew.md)
 - [A script that looked for its file before it called `run` set the database up again](script-looks-before-run.md)
 - [A script's attachments reached past its transaction](script-reaches-past-its-transaction.md)
+- [A script's time in the gateway grew with the square of its length](script-takes-square-of-its-length.md)
+- [An ORM's own copy of better-sqlite3 wrote the listed file locally](second-better-sqlite3-writes-local-file.md)
 - [A repeatable function that can't begin again is not guarded against a second connection's read (open)](second-connection-after-an-effect.md)
+- [A second `follow` kept a source going that the first said had stopped](second-follow-keeps-source-going.md)
 - [With a rack lost, the guard went up and stayed up](second-osd-restart-stops-cell.md)
 - [A recovery under a date that was behind the last commit used version numbers twice](second-recovery-reuses-versions.md)
 - [A second session kept the snapshot of a lost call](second-session-keeps-lost-snapshot.md)
@@ -506,7 +564,11 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Servers read Ceph with its admin's key](servers-read-ceph-as-admin.md)
 - [A session with two binds was half saved, or lost updates](session-with-two-binds.md)
 - [Rows that share their overflow pages made `diff` take memory without bound](shared-overflow-swells-diff.md)
+- [In an outage the shell's `.dump` gave 12 of 20,000 rows, and exited with 0](shell-dump-is-cut-short.md)
+- [The shell's `.import` exited with 0 and saved nothing](shell-import-saves-nothing.md)
+- [After a failed `.open` the shell's script ran in memory, and exited with 0](shell-runs-in-memory.md)
 - [Safeguards were off under a VFS shim, and in a build that locks exclusively](shim-disables-safeguards.md)
+- [With a short window, a purge succeeded though deleted integer keys were left](short-window-purge-keeps-keys.md)
 - [A VACUUM that cut much off the file could never commit](shrinking-vacuum-never-commits.md)
 - [A thread could panic as a server ended](sigterm-panics.md)
 - [Two wrong clocks of five deleted history once two right machines were lost](silent-machines-leave-wrong-majority.md)
@@ -532,6 +594,9 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored](sqlalchemy-ignores-foreign-keys-off.md)
 - [Under SQLAlchemy, some queries took the lock, and some writers did not](sqlalchemy-locks-for-wrong-statements.md)
 - [SQLAlchemy refused `BEGIN EXCLUSIVE` and `VACUUM`](sqlalchemy-refuses-begin.md)
+- [A SQLAlchemy worker never saw another job](sqlalchemy-worker-never-sees-new-job.md)
+- [A transaction that had asked for `data_version` committed after another](stale-data-version-saves-duplicates.md)
+- [A source that stalled as `follow` started never stopped](stall-as-follow-starts-frees-source.md)
 - [A stall passed for the end of `follow`](stall-passes-for-end-of-follow.md)
 - [A log that was not being read stopped the server by halves](stalled-log-stops-server.md)
 - [A standby served an old copy of etcd if the pack store was slow](standby-outruns-slow-pack-store.md)
@@ -540,10 +605,12 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Statements went unheard after a new trace callback](statements-go-unheard.md)
 - [`status` succeeded with the pack store down](status-misses-dead-pack-store.md)
 - [`status` could say that a sound group's replicas differ](status-says-replicas-differ.md)
+- [After the dates had been behind, an expired time was answered](step-back-keeps-expired-time-open.md)
 - [A step of the date gave a wrong state](step-of-date-gives-wrong-state.md)
 - [A step read a file that it had detached](step-reads-detached-file.md)
 - [A stepped clock answered before it was overruled](stepped-clock-answers-before-verdict.md)
 - [A stopped feed repeated its lines](stop-signal-repeats-lines.md)
+- [Stopping `follow` stopped a lone source that was named by its host](stopping-follow-stops-named-source.md)
 - [A stopping server kept all writers from the lock while it waited for one database's](stopping-server-stalls-other-database.md)
 - [A store without its first pages proved no commit](store-without-first-pages-proves-nothing.md)
 - [Idle strangers cut a supervisor off](stranger-jams-supervisor.md)
@@ -551,7 +618,10 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [In Python, a streamed response's transactions take no lock (since closed)](streamed-response-takes-no-lock.md)
 - [A supervisor did not notice that a server's chores had stopped](stuck-chores-go-unnoticed.md)
 - [Once `temp` was open, `BEGIN IMMEDIATE` went by pages](temp-ends-rows.md)
+- [A copy of a template lost its exact tables, `secure_delete` and `idle-lock`](template-loses-settings.md)
+- [A tenant named `ann~1` opened Ann's database](tenant-name-opens-anothers-database.md)
 - [A tenant's admin could take the loans that are meant for backups](tenant-takes-backups-loans.md)
+- [A text with "; create" made a missing database, and a column's name broke a cursor](text-in-script-makes-database.md)
 - [A blocked signal killed the program](thread-takes-blocked-signal.md)
 - [In Python, threads that wrote for one request locked each other out](threads-of-one-request-lock-each-other-out.md)
 - [A holder whose tenant is held back can miss the grace period of a failover](throttled-holder-misses-failover.md)
@@ -572,6 +642,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A transaction over a Pagefold database and a local file is saved by half (since closed)](two-files-commit-by-half.md)
 - [A holder that had lost the lock worked on beside the next](two-holders-of-the-lock.md)
 - [Two cells whose pack stores hang can have a healthy cell's commits refused (open)](two-hung-cells-refuse-a-third.md)
+- [Two callers were both told that they had made one database](two-sign-ups-get-one-database.md)
 - [Two stalls that the packages' guards have brought (open)](two-stalls-of-the-packages-guards.md)
 - [TypeORM went on in a transaction that an error had rolled back](typeorm-goes-on-after-lost-transaction.md)
 - [TypeORM transactions that began together took time by the square of their number](typeorm-line-is-quadratic.md)
@@ -583,12 +654,12 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A failed TypeORM transaction saved its other items' writes](typeorm-saves-writes-behind-its-rollback.md)
 - [A driver's ROLLBACK failed, and it never committed again (partly open)](typeorm-stops-committing.md)
 - [A TypeORM write was rolled back with a transaction that was not its own](typeorm-write-lands-in-anothers-level.md)
+- [TypeORM's statements missed a BEGIN that was not awaited](typeorm-writes-behind-unawaited-begin.md)
 - [A conflict of a write that changed nothing gives `SQLITE_INTERRUPT`](unchanged-write-is-interrupted.md)
 - [`migrate` missed nine undo headings, and one tie of numbers](undo-half-under-more-headings.md)
 - [`migrate` ran undoing halves, and refused harmless titles](undo-half-without-english-heading.md)
 - [`undrop` after a promotion took an earlier tenant's database](undrop-after-promotion-takes-erased.md)
 - [An `undrop` during a `backup` failed it with a false report of damage](undrop-fails-backup.md)
-- [An unknown outcome gave a plain `SQLITE_IOERR`](unknown-outcome-loses-its-code.md)
 - [After a recovery, `undrop` went by wrong dates of drops](undrop-goes-by-dates.md)
 - [After a clock step, `undrop` took an earlier drop of a name for the last (since closed)](undrop-takes-earlier-drop.md)
 - [A transaction's name was ignored just after a trace callback was set](unheard-begin-loses-name.md)
@@ -598,6 +669,8 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [In plain mode with a trace callback, a commit saves only the later items](unheard-savepoint-ends-nesting.md)
 - [A file that was never imported opened as empty, with no warning](unimported-file-opens-empty-in-silence.md)
 - [A look after an unknown outcome could still be wrong](unknown-commit-is-not-final.md)
+- [A drop whose outcome was unknown was carried out after its caller had looked](unknown-drop-comes-later.md)
+- [An unknown outcome gave a plain `SQLITE_IOERR`](unknown-outcome-loses-its-code.md)
 - [A copy that was never named stopped `follow` and `promote` for good](unnamed-copy-stops-follow.md)
 - [`status` succeeded while a server could not read its keyring](unreadable-keyring-passes-status.md)
 - [A server that could not read its keyring went on taking a revoked token](unreadable-keyring-takes-revoked-token.md)
@@ -607,6 +680,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [An upgrade forgot that a group had been founded anew](upgrade-forgets-refounding.md)
 - [An upgraded region became a second writer after a recovery](upgraded-region-forgets-ties.md)
 - [Uploads and predicate locks passed the limits on size](upload-passes-size-limits.md)
+- [A driver that takes no URIs wrote a local file called `file:shop?vfs=pagefold`](uri-becomes-local-file.md)
 - [Late disks were erased once the new group had a database](used-group-erases-late-disks.md)
 - [VACUUM failed after a recovery around a missing pack](vacuum-fails-after-salvage.md)
 - [A name that had vanished from one store and its copy was created anew](vanished-name-is-created-anew.md)
@@ -622,6 +696,8 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A `follow` that waited for its source through a promotion never fenced it](waiting-follow-never-fences.md)
 - [Opens that waited for a dead store kept a tenant's healthy databases from being opened](waiting-opens-shut-tenant-out.md)
 - [`journal_mode=WAL` left the journal off](wal-leaves-journal-off.md)
+- [The operator's word at the source left an attestation standing](word-at-source-outdates-attestation.md)
+- [A worker thread's second driver writes the listed file locally (open)](worker-writes-listed-file-locally.md)
 - [A busy write after an integrity check could not be tried again](write-after-check-is-called-read-only.md)
 - [A write at a fence was an I/O error](write-at-fence-is-io-error.md)
 - [In PHP and Node, a write was saved between a failure and its `ROLLBACK`](write-before-late-rollback.md)
