@@ -23,10 +23,18 @@ The server checks before it raises the count, before it begins the work, and dir
 A change used to be repeated under whichever database had got the name, if its own had been dropped. It now looks the name up once. A command of several steps uses `Admin::expecting`.
 `create` has a request of its own, whose id has the mark by which a fork already knew its own work.
 
-## What is left
+## A write that has left in time
 
 A write that a server has sent to etcd before the expiry may arrive after it. For a drop that does no harm, since the owner has stopped, and whoever looks must replace the same record first.
-For a new name or a setting it takes a stall between the server and etcd that begins within the request and outlasts the command. The cure would be a note of the coming write, which each look at a missing name reads and ends.
-That is one more write for each creation, and one more read for each miss.
+For a new name it did: with the link to etcd stalled, `create` gave up, the name was found missing, and then it had a database. So `create`, `fork` and `undrop` note the name first. Whoever finds it missing and noted waits
+two seconds for the write, and then raises the count on which that depends. The note is read before the name's last read, or a write could land in between.
+That costs two writes for each of those commands, and one read for each open of a missing name. `tenants/late_write_to_etcd_gives_no_name` shows it.
+
+An owner repeats a write of its manifest whose outcome it does not know, at its next use of that. So a setting could appear long after its command had failed. Once a change has failed so,
+the owner completes it before it shows any setting.
+
+## What is left
+
+`list` does not read those notes, so only a look at the name itself is final.
 
 An application's own open that creates a database expires too, but does not wait for that. It would add to its busy timeout, and an empty database that comes late loses nothing.

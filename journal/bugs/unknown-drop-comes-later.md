@@ -8,6 +8,6 @@
 
 **Fix.** [Every change expires](../changes-expire.md).
 
-**Test.** `tenants/late_changes_do_nothing`, which fails on 0.2.0.
+**Test.** `tenants/late_changes_do_nothing` and `tenants/late_write_to_etcd_gives_no_name`, which fail on 0.2.0.
 
 **Cost.** A command that has had no answer may fail up to one timeout later. Each change looks its name up afresh. The gateway takes a minute to report a child that was killed.

@@ -299,6 +299,11 @@ impl History {
         self.settle(&mut publisher).await
     }
 
+    /// Completes any change of the manifest that is under way, or whose outcome is unknown.
+    pub async fn settle_manifest(&self) -> Result<(), Error> {
+        self.settled().await.map(drop)
+    }
+
     /// While the guard is held, the manifest in memory is the one in the store.
     pub(crate) async fn settled(&self) -> Result<tokio::sync::MutexGuard<'_, Publisher>, Error> {
         let mut publisher = self.publisher.lock().await;

@@ -123,22 +123,6 @@ impl Purger<'_> {
         self.0.manifest().extras.mirror.is_some()
     }
 
-    /// The homes of the copies that another database has of the packs of one with this name, as such a fork does.
-    pub async fn homes_of_copies(self, other: DatabaseId, name: &str) -> Result<Vec<DatabaseId>, Error> {
-        let theirs = match Manifest::get(&*(self.0.archive.placement)(other), &Keys::of(other)).await {
-            Ok(Some(theirs)) => theirs,
-            // One that can't be opened is copied afresh.
-            Ok(None) | Err(Error::Damaged(_)) => return Ok(Vec::new()),
-            Err(error) => return Err(error),
-        };
-        let origin = theirs.extras.origins.iter().rfind(|it| it.name.as_ref().is_none_or(|it| it == name));
-        let copies = theirs
-            .layers
-            .iter()
-            .filter(|it| it.id.is_copy() && origin.is_some_and(|origin| it.first <= origin.last));
-        Ok(Vec::from_iter(BTreeSet::from_iter(copies.map(|it| it.id.home))))
-    }
-
     /// Whether a relative keeps packs that `homes` wrote, and that may have bytes which none of its kept versions has.
     pub async fn needs_purge_of(self, relative: DatabaseId, homes: &[DatabaseId]) -> Result<bool, Error> {
         let read = async || Manifest::get(&*(self.0.archive.placement)(relative), &Keys::of(relative)).await;

@@ -235,8 +235,14 @@ impl Node {
         let (name, limits) = (cleared.as_ref().unwrap_or(name), Limits { databases, ..requester.limits });
         let (grant, tenant) = (requester.grant.clone(), requester.tenant.clone());
         let requester = &Requester { grant, tenant, limits, counting, expiry: requester.expiry };
+        if matches!(request, Manage::Info | Manage::Settings | Manage::AllSettings(_) | Manage::Hold(None)) {
+            owner.settle_settings().await?;
+        }
+        let is_of_settings =
+            is_change && !matches!(request, Manage::Fork { .. } | Manage::Drop | Manage::Discard);
         let work = owner.history().contain(Box::pin(self.carry_out(requester, owner, request, mandate)));
         let work = async { work.await.unwrap_or(Err(Refusal::Abandoned)) };
+        let work = async { if is_of_settings { owner.in_doubt_during(work).await } else { work.await } };
         let answer = match action {
             Some((verb, detail)) => self.actions.record(&requester.grant, name, verb, detail, work).await,
             None => work.await,

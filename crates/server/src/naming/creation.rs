@@ -157,8 +157,12 @@ impl Node {
         if mark.is_chosen && self.archive.has_trace_of(id).await.map_err(crate::request::refusal::of)? {
             return Err(Refusal::Later("two databases drew the same id".into()));
         }
-        let registered =
-            self.register(&self.reserve(name, &group, id).await?, creator, mandate, None).await?;
+        let listing = self.reserve(name, &group, id).await?;
+        let registered = match mark.is_chosen {
+            true => self.register(&listing, creator, mandate, None).await?,
+            // An open that fails promises nothing, and is spared the note's two writes.
+            false => self.give_name(&listing, creator, mandate, None).await?,
+        };
         if registered == Ok(true) {
             return Ok(id);
         }
@@ -175,11 +179,17 @@ impl Node {
         self.look_up(name).await?.ok_or_else(|| Refusal::Later(why.into()))
     }
 
+    /// Whether a name is in use. If it is not, no request that has expired will give it out.
+    pub async fn is_used(&self, name: &Name) -> Result<bool, Refusal> {
+        self.settle_name(name).await?;
+        self.is_on_record(name).await
+    }
+
     /// Whether anything shows that a name is in use, though a read of the catalog may not.
     ///
     /// Two replicas that lack it are no proof, since one may be a copy of the other's damaged store. So all are asked,
     /// and unless one has it, the other records that repeat the name.
-    pub async fn is_used(&self, name: &Name) -> Result<bool, Refusal> {
+    async fn is_on_record(&self, name: &Name) -> Result<bool, Refusal> {
         match key(&self.groups.first(), name.as_str()).is_on_any_replica().await {
             Some(true) => Ok(true),
             Some(false) => {
@@ -215,7 +225,7 @@ impl Node {
     ///
     /// A name is free again after a drop, however long ago the request began. So it is given out only while `mandate`
     /// lasts. Version 4 moves no count, and goes by `once`: a swap that is made with the name, and fails if it has been made.
-    pub async fn register(
+    pub(super) async fn give_name(
         &self,
         listing: &Listing,
         creator: &Requester,
@@ -226,7 +236,7 @@ impl Node {
         let first = self.groups.first();
         let key = key(&first, listing.name.as_str());
         let is_added = match creator.limits.databases {
-            _ if self.is_used(&listing.name).await? => Ok(false),
+            _ if self.is_on_record(&listing.name).await? => Ok(false),
             Some(limit) => self.catalog.add_within(limit, listing, creator, guards).await?,
             None if let Err(expired) = creator.unless_expired() => Err(expired),
             None => Ok(key.create_with(listing, guards).await?),

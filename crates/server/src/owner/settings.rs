@@ -1,6 +1,7 @@
 //! The owner's copy of its database's settings, which are durable in the manifest.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -10,6 +11,7 @@ use pagefold_protocol::rows::{AllocationKind, IdRequest, ValidationMode};
 use pagefold_protocol::{AllSettings, DatabaseSettings, Ids, Refusal, Setting, Validation};
 use parking_lot::Mutex;
 
+use super::Input;
 use super::Owner;
 use super::exact_tables::List;
 
@@ -27,6 +29,8 @@ pub struct SettingsCache {
     current: ArcSwap<Stored>,
     /// Keeps a slow refresh from overwriting a later one.
     refreshing: Mutex<()>,
+    /// How many changes are under way, or have ended with no known outcome.
+    doubts: AtomicU64,
 }
 
 #[derive(Default, PartialEq, Eq)]
@@ -43,7 +47,11 @@ struct Stored {
 
 impl SettingsCache {
     pub fn of(history: &History) -> Self {
-        Self { current: ArcSwap::from_pointee(stored_in(history)), refreshing: Mutex::new(()) }
+        Self {
+            current: ArcSwap::from_pointee(stored_in(history)),
+            refreshing: Mutex::new(()),
+            doubts: 0.into(),
+        }
     }
 
     pub fn get(&self) -> DatabaseSettings {
@@ -107,6 +115,29 @@ impl SettingsCache {
 }
 
 impl Owner {
+    /// Makes a change to the database, which stays in doubt unless it is done or clearly refused.
+    pub async fn in_doubt_during<T>(
+        &self,
+        change: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        self.settings.doubts.fetch_add(1, SeqCst);
+        let outcome = change.await;
+        if matches!(outcome, Ok(_) | Err(Refusal::Invalid(_) | Refusal::Denied(_) | Refusal::Recount(_))) {
+            self.settings.doubts.fetch_sub(1, SeqCst);
+        }
+        outcome
+    }
+
+    /// Must come before settings are shown, so that a change which has failed can't appear after that.
+    pub async fn settle_settings(self: &Arc<Self>) -> Result<(), Refusal> {
+        if self.settings.doubts.load(SeqCst) > 0 {
+            self.history.settle_manifest().await.map_err(|error| self.failed(error))?;
+            self.settings.refresh(&self.history);
+            self.tell(Input::SettingsChanged);
+        }
+        Ok(())
+    }
+
     /// What a copy of one version is to have.
     pub async fn all_settings(self: &Arc<Self>, version: Version) -> Result<AllSettings, Refusal> {
         let stored = self.settings.current.load_full();
