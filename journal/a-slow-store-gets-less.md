@@ -12,7 +12,7 @@ A short fault in an etcd group started a state that fed itself. Four scripts sho
 | `dead_group_shuts_out_other_groups_writers` | another group loses its majority | no write for 8 to 12 s, in the tester's runs | 0.1 s, and no error (load 57) |
 | `robbed_group_is_kept_down_by_other_cells` | 77 servers, voters with 0.115 of a core, robbed of that for 6 s | 25 s or more lost, in the tester's runs | [see below](#the-robbed-group) |
 
-Each figure is one run of a debug build, on 32 cores that others shared. The load is the machine's, over a minute. The first three rows were measured after the first step below, and the first again at the end, with the same result (load 115).
+Each figure is one run of a debug build, on 32 cores that others shared. The load is the machine's, over a minute. The first three rows were measured after the first step below, and the first two again at the end, with like results (loads of 115, and 39 to 69).
 
 ## What was built
 
@@ -44,7 +44,7 @@ It now tells a silent connection from one that has ended, and dials again only a
 | 0.2.0, in the tester's runs | 25 s or more | 4 | 110, 510 | |
 | the funnel asks for all | 30 s, 10 s | 4, 0 | 21 to 31, 205 | 38 to 68 |
 | lateness is relative, and no new dials | 11 s | 3 | 2, 68 | 76 to 103 |
-| a stall starts the grace period again, and a search outlasts its callers | 1 s | 0 | 2, 48 | 76 to 98 |
+| a stall starts the grace period again, and a search outlasts its callers | 1 s, 2 s | 0, 0 | 2 to 4, 48 to 76 | 53 to 98 |
 
 Our first guess was that moving the probes to the funnel would do. It did not: the funnel shares its machine's time. In calm it took 330 questions a second, and a third of that time, since every call was over 100 ms and so "late".
 And in the theft the starved funnel lost its race with the member, so servers went round it.
