@@ -5,14 +5,14 @@
 A healthy local file fails no query after its first row, and no `COMMIT` for a conflict. Drivers count on that. With no fault at all, PDO's `fetchAll()` gave 46 of 150
 lists short, and the shell's `.import` exited with 0 and saved nothing. We had kept a list of the drivers that drop errors, and trusted all others.
 
-The list is now the other way round. A caller is trusted only if it is known to report the error: Python's `sqlite3`, a program that has the extension compiled in, and
+The list is now the other way round. A caller is trusted only if it is known to report the error: Python's `sqlite3`, a program on rusqlite that has the extension compiled in or loads it with our crate, and
 for rows any driver in Node. The stack shows who is calling (`caller.rs`), so `ctypes` inside Python is not trusted. It is looked at only around a failure.
 
 ## Every point at which Pagefold can fail and a healthy local file can't
 
 | point | cause | now |
 | --- | --- | --- |
-| A read after a row | A conflict, in a query that starts beside a cursor which was open across a commit | **Earlier.** It is busy at its first page, unless nobody else had committed. |
+| A read after a row | A conflict, in a query that starts beside a cursor which was open across a commit | **Earlier.** It is busy as it starts, unless nobody else had committed. |
 | The same | A conflict, in that cursor itself | **Stands.** Its first rows were out before the commit. |
 | The same | An outage, an overload, a stuck pack store | **Waited out** for 30 times `PAGEFOLD_TIMEOUT`, and then it stands. |
 | The same | Damage, a dropped database, an expired snapshot or token, an ended hold | **Stands.** No wait would help. |
@@ -39,8 +39,10 @@ What *stands* fails the next use once, unless a `ROLLBACK` or `PRAGMA pagefold_e
 | Trust a whole process by its language. | Kept only for Node's rows. C code inside Python is no more careful than any other. |
 | Take the lock for a write beside a cursor, so that its commit follows its snapshot. | Not built. A transaction that has read rows can't move to the lock's snapshot, so every PHP request with an unclosed `fetch()` would be busy beside any commit. |
 | Run a copy of the query ahead, to learn whether it would be busy. | Not built. It would keep the queries that succeed today, but a copy may take another path, and may never end. |
-| **Refuse such a query at its first page.** | Chosen. In the PHP trial 58 of 150 requests got an exception, and none a short list. |
-| Know `.import` by the program's name. | Only the exit status goes by that. The lock goes by the `INSERT` that it has just prepared. |
+| Refuse such a query at its first page. | **Wrong** alone, as an independent tester showed: the seed of a recursive query is out by then, and 64 of 100 lists were short. |
+| **Refuse it as it starts.** | Chosen. Where its program can't be read, a simple query is refused at its first page and any other is interrupted. In the PHP trial 58 of 150 requests got an exception, and none a short list. |
+| Know `.import` by the program's name. | Only the exit status goes by that. The lock goes by the `INSERT` that it has just prepared. We first looked only at the second newest statement, and missed it behind those of a trigger's FTS5 table. |
+| Take every `COMMIT` of the shell but `.import`'s to be heard. | **Wrong:** `.clone` drops its too. Any that fails now fails the exit. |
 | Have a `BEGIN` end the failure with a plain `ROLLBACK` before it. | **Wrong.** SQLite keeps the snapshot while any statement runs, and the `BEGIN` counts. The next two commits lost to the old conflict. It is now repeated as it ends. |
 | Let that `BEGIN` run first, on the old snapshot. | **Wrong** for one that opens the file: the fault check had `BEGIN IMMEDIATE` busy, with the transaction gone. In full mode it now does nothing until it is repeated. |
 | Have every `BEGIN` end it. | **Wrong** for sqlite-jdbc, which sends one after each statement to look for a transaction. That one is known by its text and by having run before. |
@@ -54,7 +56,7 @@ No cure reaches Laravel on PHP 8.2, since PDO sends no `BEGIN` after a failed `C
 
 ## The cost
 
-- A query in C, Go, Java, PHP, Ruby or Rust that meets an outage after a row holds its thread for up to ten minutes, and not 20 s.
+- A query in C, Go, Java, PHP or Ruby that meets an outage after a row holds its thread for up to ten minutes, and not 20 s.
 - Those programs can start no query beside a cursor that was open across a commit which others came before. Some such queries used to work.
 - One that hears of a failed `COMMIT`, and neither rolls back nor asks why, is told twice.
 - `.import` keeps other writers out while it runs.

@@ -15,4 +15,4 @@ A change of rows still runs, so its count of rows and its id can lack the lost w
 
 **Test.** `programs/failed_transaction_misses_own_rows`.
 
-**Cost.** A program that never rolls back, and whose every job starts with a query of such a table, now fails until it rolls back. We chose that over a wrong answer. With other databases attached, any query counts.
+**Cost.** A program that never rolls back, and whose every job starts with a query of such a table, now fails until it rolls back (`programs/python_job_that_reads_first_fails_for_good`). We chose that over a wrong answer. To let a query through when it is repeated would free that program, and answer wrongly to any that retries a failed query. With other databases attached, any query counts.

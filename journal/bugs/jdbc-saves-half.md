@@ -10,4 +10,6 @@
 
 **Test.** `programs/jdbc_saves_rolled_back_writes`, `programs/jdbc_hidden_begin_saves_half`.
 
-**Cost.** A pool that does not roll back after a busy commit gets errors for that connection's lone writes, until its next transaction.
+**Cost.** At first, Spring's pool then had 20 of 20 lone writes refused (`spring_lone_writes_fail_after_one_conflict`, by another tester). It never rolls back, and turns `autoCommit` on,
+which sends one more `commit;`. So exactly two in a row now lift the refusal. A worker that repeats its commit just once makes the same calls, and is saved in part as in 0.2.0
+(`programs/jdbc_second_commit_saves_later_writes`). We chose that over stopping Spring's defaults after any conflict. The lock for all of JDBC would cure both, and cost it all concurrency.

@@ -8,6 +8,6 @@
 
 **Fix.** By [the rule](../failures-that-are-heard.md), the conflict comes before the first row, and the outage is waited out.
 
-**Test.** `programs/pdo_list_is_cut_short`, `programs/driver_that_drops_errors_is_told`.
+**Test.** `programs/pdo_list_is_cut_short`, `programs/driver_that_drops_errors_is_told`. The first cure cut other lists short, as another tester found: `programs/pdo_list_is_cut_after_row_that_needs_no_page`.
 
 **Cost.** 58 of those 150 requests now get an exception, until they call `closeCursor()`. A thread can wait for ten minutes.

@@ -6,7 +6,7 @@
 
 **Cause.** They ignore the result of a step.
 
-**Fix.** By [the rule](../failures-that-are-heard.md), a query that has given a row waits. After any I/O error the shell exits with 1, from a handler of `atexit`.
+**Fix.** By [the rule](../failures-that-are-heard.md), a query that has given a row waits. After any I/O error the shell exits with 1, from a handler of `on_exit`.
 
 **Test.** `programs/shell_dump_is_cut_short`.
 

@@ -46,12 +46,19 @@ def local(name, wal=True, **options):
 _JUMP = """
 #include <setjmp.h>
 #include <string.h>
-int sqlite3_busy_handler(), sqlite3_exec();
+int sqlite3_busy_handler(), sqlite3_set_authorizer(), sqlite3_exec();
 static int leave(void *place, int calls) { longjmp(*(jmp_buf *) place, 1); }
 int jump(void *db, const char *sql) {
     jmp_buf place;
     if (setjmp(place)) return sqlite3_busy_handler(db, 0L, 0L), 1;
     sqlite3_busy_handler(db, leave, &place);
+    return sqlite3_exec(db, sql, 0L, 0L, 0L), 0;
+}
+static int leave_at_pragma(void *place, int action) { return action == 19 ? leave(place, 0) : 0; }
+int jump_at_pragma(void *db, const char *sql) {
+    jmp_buf place;
+    if (setjmp(place)) return 1;
+    sqlite3_set_authorizer(db, leave_at_pragma, &place);
     return sqlite3_exec(db, sql, 0L, 0L, 0L), 0;
 }
 void sqlite3_progress_handler(), *sqlite3_next_stmt();
@@ -81,6 +88,11 @@ int jump_at_rollback(void *db, const char *sql) {
 def _jumps() -> C.CDLL:
     sh(f"cc -std=gnu17 -shared -fPIC -o {TMP}/jump.so -x c - -l:libsqlite3.so.0", input=_JUMP)
     return C.CDLL(f"{TMP}/jump.so")
+
+
+def jump_out_of_authorizer(db: "Db", sql: str) -> None:
+    """Runs statements, and leaves the authorizer by `longjmp` at the first pragma. The connection can't be used again."""
+    need(_jumps().jump_at_pragma(db.p, sql.encode()), "no pragma was prepared")
 
 
 def jump_out_of_progress_handler(db: "Db", sql: str, verb: str = "PRAGMA") -> None:

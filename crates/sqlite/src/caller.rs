@@ -7,16 +7,28 @@
 use std::ffi::{CStr, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::ptr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::api::optional;
-use crate::runtime;
+use crate::{ffi, runtime};
 
 /// More than this library and SQLite ever have between them.
 const MOST_FRAMES: usize = 128;
 
+static IS_RUSQLITE: AtomicBool = AtomicBool::new(false);
+
 /// Whether the caller is known to report the error of any step, a `COMMIT`'s too. No driver reports that of a reset.
 pub fn reports_every_step() -> bool {
-    is_built_in() || is_pythons_driver()
+    IS_RUSQLITE.load(Relaxed) || is_built_in() || is_pythons_driver()
+}
+
+/// Says that the process uses rusqlite, and has loaded the extension with `load` in place of compiling it in.
+///
+/// It has the form of an extension's entry point, since rusqlite can call nothing else.
+#[unsafe(no_mangle)]
+pub extern "C" fn sqlite3_pagefold_rusqlite_init(_: *mut c_void, _: *mut c_void, _: *const c_void) -> c_int {
+    IS_RUSQLITE.store(true, Relaxed);
+    ffi::OK_LOAD_PERMANENTLY
 }
 
 /// The same for a query's steps. Node's drivers do so, though Knex hides a failed `COMMIT` above them.

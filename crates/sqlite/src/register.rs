@@ -32,6 +32,9 @@ pub fn load(path: impl AsRef<Path>) -> Result<()> {
     // SAFETY: no SQL runs while loading is allowed.
     unsafe {
         let _allowed = LoadExtensionGuard::new(&connection)?;
-        connection.load_extension(path.as_ref(), Some("sqlite3_pagefold_init"))
+        connection.load_extension(path.as_ref(), Some("sqlite3_pagefold_init"))?;
+        // The library of 0.2.0 lacks this.
+        _ = connection.load_extension(path.as_ref(), Some("sqlite3_pagefold_rusqlite_init"));
     }
+    Ok(())
 }

@@ -82,6 +82,11 @@ fn is_php() -> bool {
     has_symbol(&KNOWN, c"zend_execute")
 }
 
+/// Whether it is the text by which sqlite-jdbc commits, and also turns `autoCommit` on.
+pub fn is_jdbc_commit(statement: Statement<'_>) -> bool {
+    is_java() && statement.sql() == Some(b"commit;")
+}
+
 fn is_java() -> bool {
     static KNOWN: OnceLock<bool> = OnceLock::new();
     has_symbol(&KNOWN, c"JNI_CreateJavaVM")

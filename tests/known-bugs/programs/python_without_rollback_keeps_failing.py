@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A Python program that never rolls back keeps failing after an outage, if it sent the failed `BEGIN` and leaves later ones
-to the driver. So does one whose every transaction starts with `WITH`, or with a query of a table that the failed one had changed.
+to the driver. So does one whose every transaction starts with `WITH`.
 
 Cause: a program that saves such writes with no `commit()` makes the same calls, and would lose them if they were let run in the
 failed transaction. In the control the driver begins each transaction.
@@ -40,5 +40,4 @@ def recovers(name: str, first: str, job: str) -> bool:
 os.environ["PAGEFOLD_TIMEOUT"] = "2"
 server = serve()
 need(recovers("control", INSERT, INSERT), "the control failed")
-programs = [("begin", "BEGIN", INSERT), ("with", INSERT, WITH), ("query", INSERT, "SELECT * FROM log")]
-verdict(not any(recovers(*program) for program in programs), "ten later jobs failed in each program")
+verdict(not recovers("begin", "BEGIN", INSERT) and not recovers("with", INSERT, WITH), "ten later jobs failed in each program")

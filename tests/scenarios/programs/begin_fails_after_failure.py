@@ -49,4 +49,15 @@ for number, (driver, fault, begin) in enumerate(cases):
     may_be_unheard = driver is Db and fault is lose_commit
     if (told, saved) != ((["INSERT"], [(2,)]) if may_be_unheard else ([], [(1,), (2,)])):
         wrong.append((driver.__name__, fault.__name__, begin, told, saved))
+
+# A transaction that an error has left sound is not ended so.
+db, holder = connect("shop0", "&writers=one", timeout=0.1), connect("shop0", timeout=20)
+holder.execute("BEGIN EXCLUSIVE")
+db.execute("BEGIN")
+db.execute("SELECT n FROM stock").fetchall()
+need(failed(attempt(db, "INSERT INTO log VALUES ('late')")), "the write was not busy")
+holder.rollback()
+for error in "SELECT abs(-9223372036854775807 - 1)", "BEGIN":
+    if not failed(attempt(db, error)) or not db.in_transaction:
+        wrong.append(("a sound transaction", error))
 verdict(wrong, f"driver, fault, kind of BEGIN, what failed and what was saved: {wrong}")

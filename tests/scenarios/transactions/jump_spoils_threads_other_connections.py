@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Once a busy handler has been left by a jump, as by Ruby's `Timeout`, that thread's other connections save a failed
-transaction in part, and their busy timeout does not sleep. So it is after a jump out of a progress handler or
+transaction in part, and their busy timeout does not sleep. So it is after a jump out of an authorizer, a progress handler or
 a rollback hook that SQLite has called for a statement of the extension's.
 
 Cause: the thread still counted as inside a call of SQLite's to the extension, so its statements passed for the extension's own.
@@ -16,12 +16,13 @@ from rig.c_interface import (
     Db,
     S,
     elsewhere,
+    jump_out_of_authorizer,
     jump_out_of_progress_handler,
     jump_out_of_rollback_hook,
     jump_out_of_wait,
 )
 from rig.connections import attempt, failed
-from rig.script import CONTROL, TMP, need, verdict
+from rig.script import CONTROL, TMP, need, run_again, verdict
 
 os.environ["PAGEFOLD_TIMEOUT"] = "2"
 server = serve()
@@ -51,7 +52,11 @@ def saved_of_failed_transaction() -> list[tuple[str]]:
 holder = Db("other")
 holder.execute("CREATE TABLE t(a)")
 holder.execute("BEGIN EXCLUSIVE")
-if not CONTROL:
+# Only in plain mode is an authorizer asked about the extension's statements.
+is_plain = os.environ.get("PAGEFOLD_SQLITE_INTERNALS") == "off"
+if not CONTROL and is_plain:
+    jump_out_of_authorizer(Db("third"), f"ATTACH '{TMP}/local.db' AS local; CREATE TABLE local.t(a)")
+elif not CONTROL:
     jump_out_of_wait(Db("other"), "BEGIN EXCLUSIVE")
     jump_out_of_progress_handler(Db("fourth"), f"ATTACH '{TMP}/second.db' AS local")
 rows = saved_of_failed_transaction()
@@ -62,4 +67,6 @@ if not CONTROL and not rows:
 began = time.monotonic()
 S.sqlite3_sleep(100)
 has_slept = time.monotonic() - began >= 0.1
+if has_slept and not rows and not is_plain:
+    run_again(PAGEFOLD_SQLITE_INTERNALS="off")
 verdict(rows or not has_slept, f"saved: {rows}, and SQLite's sleep {'works' if has_slept else 'returns at once'}")

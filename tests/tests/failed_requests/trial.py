@@ -252,6 +252,8 @@ class Trial:
         self.tell(step, "succeeded, although a request failed" if has_struck else "succeeded")
         if self.has_failed and describe(step).startswith("BEGIN"):
             self.leave_transaction()
+        # A change that succeeds shows that the transaction is sound.
+        self.has_failed &= self.db.total_changes == changes
         # There is nothing to tell if the step started over, and its transaction had no earlier snapshot to lose.
         started_over = self.proxy.has_begun_again and not self.has_snapshot
         self.has_heard |= has_struck and (started_over or hasattr(step, "retries"))

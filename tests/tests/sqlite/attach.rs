@@ -169,7 +169,6 @@ fn a_database_that_is_still_empty_is_no_second_one_written() {
         ] {
             db.run(&format!("BEGIN IMMEDIATE; INSERT INTO t VALUES (1); SAVEPOINT s; RELEASE s; {change}"));
             assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_ERROR, "{change}");
-            db.run("ROLLBACK");
         }
         db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (1); COMMIT");
         assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), round);

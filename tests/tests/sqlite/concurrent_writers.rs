@@ -131,14 +131,9 @@ fn a_write_under_an_open_cursor_is_saved_or_busy() {
                     if !db.is_autocommit() {
                         db.run("ROLLBACK");
                     }
-                    match db.query_row(CONTENT, [], |row| row.get::<_, String>(0)) {
-                        Ok(content) => assert!(content == model.text(CONTENT)),
-                        Err(error) => assert!(is_busy(&error), "{error}"),
-                    }
+                    assert!(db.text(CONTENT) == model.text(CONTENT));
                 }
             }
-            drop(rows);
-            assert!(db.text(CONTENT) == model.text(CONTENT));
         }
     });
 }

@@ -92,10 +92,9 @@ fn a_cursor_left_open_across_a_commit_shows_no_state_that_never_was() {
     db.run("BEGIN; UPDATE counter SET n = n + 1; COMMIT");
     // Its own commit came after the other, so it must not be shown without it.
     assert_eq!(code(db.execute_batch("SELECT * FROM seen")), SQLITE_BUSY_SNAPSHOT);
-    // Any query could be busy after its first row, and so is before.
-    assert_eq!(code(db.execute_batch("SELECT n FROM counter")), SQLITE_BUSY_SNAPSHOT);
+    assert_eq!(count(&db), 1);
     assert_eq!(std::iter::from_fn(|| rows.next().unwrap().map(drop)).count(), 199);
-    assert_eq!((count(&db), db.number("SELECT n FROM seen")), (1, 0));
+    assert_eq!(db.number("SELECT n FROM seen"), 0);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::file::Contents;
 use crate::hearing::UNHEARD_TRANSACTION;
 use crate::host::{Host, Statement};
 use crate::locking::Named;
-use crate::runtime::Habit;
+use crate::runtime::{self, Habit};
 use crate::{caller, ffi};
 
 impl Database {
@@ -61,6 +61,13 @@ impl Database {
         match habit {
             Some(habit) => self.machine.note_driver(habit.needs_late_rollback()),
             None => self.machine.follow_driver(host, statement),
+        }
+        // One that succeeds is followed by a `begin;`. A pool follows one that fails with just one more, as it turns `autoCommit`
+        // on, and can then no longer roll back. A third shows a loop that repeats the commit.
+        self.jdbc_commits =
+            if runtime::is_jdbc_commit(statement) { self.jdbc_commits.saturating_add(1) } else { 0 };
+        if self.jdbc_commits >= 2 {
+            self.machine.note_driver(self.jdbc_commits > 2);
         }
     }
 

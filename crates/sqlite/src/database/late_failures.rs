@@ -6,7 +6,7 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use pagefold_callbacks::{Failure, HostView, StatementView};
+use pagefold_callbacks::{Failure, HostView, StatementView, sql};
 use pagefold_client::Error;
 
 use super::Database;
@@ -22,7 +22,7 @@ const OLD_SNAPSHOT: &str = "an earlier statement was left open across a commit t
     reset before another query starts";
 
 impl Database {
-    /// One of the application's statements is starting. A query that could be busy halfway will be so at its first page.
+    /// One of the application's statements is starting. A query that could be busy halfway will be so before its first row.
     pub(super) fn look_for_doomed_query(&mut self, statement: Statement<'_>) {
         let is_doomed = self.connection.may_refuse_reads()
             && statement.returns_rows()
@@ -33,11 +33,25 @@ impl Database {
         self.needs_every_read |= is_doomed && !self.hears_every_read;
     }
 
-    /// Fails if that query is asking for a page.
+    /// Why that query must be stopped as it starts, if it might give a row before it asks for any page.
+    pub(super) fn refusal_of_doomed_query(&self, host: &Host, starting: Statement<'_>) -> Option<Failure> {
+        let is_compound = || {
+            let words = || sql::tokens(starting.sql().unwrap_or_default());
+            words().skip(1).any(|word| sql::is_any(word, &["select", "values", "join"]))
+        };
+        self.doomed_query.filter(|id| *id == starting.id())?;
+        let has_virtual_table = starting.foreign_code().is_none_or(|it| it.has_virtual_table);
+        let is_due = host.trees_of(starting).is_some_and(|it| !it.used.is_empty())
+            || has_virtual_table && is_compound();
+        is_due.then(|| Failure::new(ffi::BUSY, OLD_SNAPSHOT))
+    }
+
+    /// Fails if it is asking for a page, and has given no row. After one, a page that is still true must not be refused.
     pub(super) fn check_doomed_query(&self) -> Result<(), Error> {
         let is_asking = |(id, host): (usize, Host)| {
             host.running().any(|it| it.id() == id && !it.may_be_at_a_row())
                 && self.connection.may_refuse_reads()
+                && !self.machine.is_past_first_row(&host)
         };
         match self.doomed_query.zip(self.host).is_some_and(is_asking) {
             true => Err(Error::Busy(OLD_SNAPSHOT.into())),
@@ -82,7 +96,7 @@ impl Database {
         if is_commit && habit == Habit::HidesFailedCommit {
             _ = writeln!(io::stderr(), "pagefold: {HIDDEN_COMMIT}: {}", failure.message);
         }
-        if is_late || is_commit && habit == Habit::Imports || failure.code & 0xff == ffi::IOERR {
+        if is_late || is_commit || failure.code & 0xff == ffi::IOERR {
             shell::note_failure(&failure.message);
         }
     }

@@ -117,6 +117,8 @@ pub struct Database {
     pub stale_begin: Option<(usize, bool)>,
     /// The `BEGIN` that is being left to fail, until it ends.
     probe: Option<usize>,
+    /// How many of JDBC's commits have come in a row.
+    jdbc_commits: u8,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     /// Whether the connection may have a temporary view or trigger that uses `sqlite_sequence`.
@@ -193,6 +195,7 @@ impl Database {
             image: None,
             interrupted: None,
             failing: None,
+            jdbc_commits: 0,
             probe: None,
             stale_begin: None,
             doomed_query: None,

@@ -346,7 +346,10 @@ impl Database {
         let may_go_elsewhere =
             || event == Event::Start && statement.writes() && host.others().next().is_some();
         let lone_write = || may_go_elsewhere().then(|| self.machine.check_rolled_back(&host).err())?;
-        if let Some(failure) = lone_write().or_else(|| self.refusal_of_first_page(&host, statement)) {
+        let doomed = || (event == Event::Start).then(|| self.refusal_of_doomed_query(&host, statement))?;
+        if let Some(failure) =
+            lone_write().or_else(doomed).or_else(|| self.refusal_of_first_page(&host, statement))
+        {
             if host.is_sure_to_hear_end() && statement.set_failure(Some(failure.code)) {
                 self.failing = Some(statement.id());
                 self.machine.note_refusal(&host, &failure);
