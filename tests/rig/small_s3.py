@@ -1,4 +1,7 @@
-"""A pack store that can be paused, since it is a process: `small_s3.py PORT [SECONDS_FOR_A_READ]`. Its objects are in memory."""
+"""A pack store that can be paused, since it is a process. Its objects are in memory.
+
+Usage: small_s3.py [HOST:]PORT [SECONDS_FOR_A_READ [SECONDS_FOR_ANY_ANSWER]]
+"""
 
 import http.server
 import sys
@@ -15,6 +18,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         pass
 
     def reply(self, code, body=b"", **headers):
+        time.sleep(float(sys.argv[3]) if len(sys.argv) > 3 else 0)
         self.send_response(code)
         for name, value in dict(headers, ETag='"1"', Last_Modified=self.date_time_string(), Content_Length=len(body)).items():
             self.send_header(name.replace("_", "-"), value)
@@ -65,4 +69,5 @@ def listing(query):
 
 
 http.server.ThreadingHTTPServer.request_queue_size = 256
-http.server.ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), Handler).serve_forever()
+host, _, port = sys.argv[1].rpartition(":")
+http.server.ThreadingHTTPServer((host or "127.0.0.1", int(port)), Handler).serve_forever()
