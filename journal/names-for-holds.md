@@ -28,5 +28,6 @@ The first plan was for the owner to refuse an ended name, and for the command to
 files, and refusing its part would save half. A holder that has written only an attached file sends no commit at all. So only the holder's word counts, and the order is kept for a holder that returns.
 A new owner does not inherit it, which is why the command fails when it has no word.
 
-A hold that is over by itself within a second is no failure: the command says that nothing was ended, as it would have a moment later. Otherwise it would mostly fail on a database with short holds.
-A client of 0.2.0 has no such word. Its `End` after it has been told is taken for one.
+At first a hold that was over within a second was no failure, so that the command would not mostly fail on a database with short holds. That was wrong: it
+[exited with 0](bugs/end-succeeds-without-word.md) for a transaction that was then saved. Now it fails there too.
+A client of 0.2.0 has no such word. To take its `End` for one was [wrong too](bugs/older-holder-is-said-to-be-ended.md).

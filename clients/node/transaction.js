@@ -112,6 +112,8 @@ const commitsOf = (db) => (db.open && isPagefold(db) ? JSON.parse(String(db.prag
  */
 function rollBack(db, attempt) {
   if (db.inTransaction) db.exec("ROLLBACK");
+  // Unless it is shown that a failed COMMIT has been heard of, the extension tells the next transaction.
+  else if (db.open && isPagefold(db)) db.pragma("pagefold_error");
   attempt.hasCommitted = attempt.wasCalled && commitsOf(db) !== attempt.commits;
 }
 

@@ -37,9 +37,9 @@ pub enum Recovery {
 }
 
 impl Recovery {
-    /// How to fail the statement that is starting. Beside an open cursor an interruption would last until that is reset.
-    pub(crate) fn before_statement(host: &impl HostView) -> Self {
-        if host.only_running().is_some() { Self::RollBackAndInterrupt } else { Self::RollBack }
+    /// How to fail the statement that is starting.
+    pub(crate) fn before_statement(can_interrupt: bool) -> Self {
+        if can_interrupt { Self::RollBackAndInterrupt } else { Self::RollBack }
     }
 }
 
@@ -53,6 +53,8 @@ pub struct Abort {
     pub fatal: Option<Error>,
     /// A failure that the application may not have heard of. It outlasts the transaction.
     unreported: Option<Failure>,
+    /// Whether that is the end of a hold, and lasts only until the application ends the empty transaction.
+    is_end_unreported: bool,
     /// One that its driver was told of, and may have dropped. A failed transaction tells of that for as long as it is open.
     droppable: Option<Failure>,
     /// Why a transaction was rolled back, for as long as an empty one may be open in its place.
@@ -184,6 +186,7 @@ impl Abort {
     pub fn note_unasked_rollback(&mut self, can_reopen: bool) {
         let Some(reason) = &self.reason else { return };
         let message = format!("a transaction was rolled back as a statement ended or was reset: {reason}");
+        self.is_end_unreported = self.unreported.is_none() && can_reopen && *reason == Error::Ended;
         self.unreported.get_or_insert(Failure { message, ..abandoned(reason) });
         self.lost = can_reopen.then(|| reason.clone());
     }
@@ -204,6 +207,7 @@ impl Abort {
     pub fn note_reopened(&mut self, has_snapshot: bool) {
         (self.emptied, self.is_emptied_open, self.is_lenient) = (self.lost.take(), true, false);
         self.unreported.take_if(|_| !has_snapshot);
+        self.is_end_unreported &= has_snapshot;
     }
 
     /// Fails a statement that takes a snapshot in what may be that empty transaction, and so has SQLite end it.
@@ -229,7 +233,7 @@ impl Abort {
 
     /// Has the application's next use of the database fail in this way.
     pub fn report_later(&mut self, failure: Failure) {
-        self.unreported = Some(failure);
+        (self.unreported, self.is_end_unreported) = (Some(failure), false);
     }
 
     /// The same, unless the application first shows that it has heard.
@@ -264,10 +268,15 @@ impl Abort {
             || self.emptied.is_some()
     }
 
+    /// Whether it is the end of a hold, which must never look busy.
+    pub fn is_end_unreported(&self) -> bool {
+        self.is_end_unreported
+    }
+
     pub fn mark_reported(&mut self) {
         // An I/O error also makes SQLite end the empty transaction.
         self.emptied.take_if(|_| self.unreported.as_ref().is_some_and(|it| it.code == codes::IOERR_LOCK));
-        (self.unreported, self.droppable) = (None, None);
+        (self.unreported, self.droppable, self.is_end_unreported) = (None, None, false);
         self.interrupted = None;
         self.lost = None;
     }
@@ -313,6 +322,13 @@ impl Abort {
         self.applied.writes &= pragma != FORBID_WRITES;
     }
 
+    /// Whether the statement that is starting can be interrupted. That would last until any other has been reset, as the blob
+    /// that FTS5 keeps is by the rollback. Only the end of a hold is worth the risk that it is the application's.
+    pub fn can_interrupt(&self, host: &impl HostView) -> bool {
+        host.only_running().is_some()
+            || self.reason == Some(Error::Ended) && host.running().filter(|it| !it.is_blob()).count() == 1
+    }
+
     /// Says why, if a statement that is starting shows that the application is not going to roll back. The caller
     /// must then do [`Recovery::before_statement`].
     ///
@@ -324,6 +340,11 @@ impl Abort {
         starting: impl StatementView<'a>,
         commits_unasked: impl FnOnce() -> bool,
     ) -> Option<Failure> {
+        let ends_emptied = starting.rolls_back() && !starting.rolls_back_to_savepoint()
+            || starting.has_verb(&["commit", "end"]) && self.emptied.is_some();
+        if self.is_end_unreported && ends_emptied && !host.autocommit() {
+            (self.unreported, self.is_end_unreported) = (None, false);
+        }
         // A module's statement runs alone while it is being connected, and the module may ignore what becomes of it.
         let has_failed = self.reason.is_some() || self.emptied.is_some() || self.interrupted.is_some();
         if !has_failed || starting.looks_like_a_modules() {
@@ -341,7 +362,7 @@ impl Abort {
         self.is_committing = starting.commits();
         let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
         if host.autocommit()
-            || host.only_running().is_none() && !starting.commits()
+            || !self.can_interrupt(host) && !starting.commits()
             || starting.rolls_back()
             || starting.commits() && self.emptied.is_none() && *reason != Error::Ended && !commits_unasked()
             || is(&["pragma"]) && !starting.writes()

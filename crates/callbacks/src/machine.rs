@@ -211,7 +211,7 @@ impl<H: HostView> Machine<H> {
         };
         let is_harmless = self.harmless_release.take_if(|id| *id == statement.id()).is_some();
         let failure = self.abort.note_start(host, statement, || is_unsafe(host)).filter(|_| !is_harmless)?;
-        Some((failure, Recovery::before_statement(host)))
+        Some((failure, Recovery::before_statement(self.abort.can_interrupt(host))))
     }
 
     /// One is starting that has been made to fail, and so needs no other stopping.
@@ -574,7 +574,8 @@ impl<H: HostView> Machine<H> {
         }
         if host.is_some_and(|host| self.lock != codes::LOCK_NONE && is_nested(host) || is_connecting(host)) {
             self.cookie.force_reload();
-            return Err(Failure { code: codes::BUSY_SNAPSHOT, ..failure });
+            let code = if self.abort.is_end_unreported() { failure.code } else { codes::BUSY_SNAPSHOT };
+            return Err(Failure { code, ..failure });
         }
         self.abort.mark_reported();
         Err(failure)

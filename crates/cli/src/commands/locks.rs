@@ -1,5 +1,5 @@
 use anyhow::{Context, ensure};
-use pagefold_client::{Admin, Error, Name};
+use pagefold_client::{Admin, Name};
 use pagefold_protocol::locks::{Hold, Locks};
 use serde_json::{Value, json};
 
@@ -50,12 +50,14 @@ pub fn run(Args { pattern, end, format }: Args) -> anyhow::Result<()> {
 
 fn end_hold(admin: &Admin, name: &Name, format: &Format) -> anyhow::Result<()> {
     let Locks { holds, waiters, .. } = admin.locks_of(&[name.to_string()]).remove(0)?;
-    let nothing_ended = |why| if format.json { format.rows(Vec::new()) } else { print(why) };
-    let Some(hold) = holds.first() else { return nothing_ended(format!("No lock of {name} is held.")) };
-    match admin.end_hold(name.as_str(), hold) {
-        Err(Error::NotFound(why)) => return nothing_ended(format!("Nothing was ended: {why}.")),
-        ended => ended?,
-    }
+    let Some(hold) = holds.first() else {
+        return if format.json {
+            format.rows(Vec::new())
+        } else {
+            print(format!("No lock of {name} is held."))
+        };
+    };
+    admin.end_hold(name.as_str(), hold)?;
     format.rows(vec![row(name.as_str(), hold, waiters)])?;
     if format.json { Ok(()) } else { print("\nThis hold has ended.") }
 }

@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
-use pagefold_protocol::Answer;
 use pagefold_protocol::admin::{self, Manage};
 use pagefold_protocol::locks::{Hold, Locks, Request};
+use pagefold_protocol::{Answer, ProtocolVersion};
 
 use super::{Admin, PROBES_AT_ONCE, for_each};
 use crate::Error;
+use crate::net::Remote;
+
+const NO_WORD: &str = "the holder no longer has the lock, but its transaction may be saved: a server of an older release \
+    can't confirm an end. End the holder's process to be sure";
 
 impl Admin {
     /// The locks of each of these databases. That takes an admin's token.
@@ -21,9 +25,12 @@ impl Admin {
         self.ask_about_locks(name, Request::Outline)
     }
 
-    /// Ends a hold, and waits for its holder's word that it will save nothing. [`Error::NotFound`] if it is over already.
+    /// Ends a hold, and waits for its holder's word that it will save nothing. Fails without that.
     pub fn end_hold(&self, name: &str, hold: &Hold) -> Result<(), Error> {
-        self.ask_about_locks(name, Request::End(hold.number)).map(drop)
+        let network = &self.client.process()?.network;
+        let version = Remote::open(network, &name.parse()?, false, |remote, _| Ok(remote.version()))?;
+        self.ask_about_locks(name, Request::End(hold.number))?;
+        if version < ProtocolVersion::V8 { Err(Error::Invalid(NO_WORD.into())) } else { Ok(()) }
     }
 
     /// Has any hold on the exclusive lock ended once it has been idle for so long, or none.

@@ -16,13 +16,11 @@ use crate::access::caller::Caller;
 /// By then a holder has heard, or has lost the lock for its silence.
 const ENDING_TAKES: Duration = RESERVATION_TIMEOUT.saturating_add(Duration::from_secs(2));
 const POLL: Duration = Duration::from_millis(20);
-/// A holder at work hears of an order within this time. Its rollback may come as long before its word that it has obeyed.
-const WORD_TAKES: Duration = Duration::from_secs(1);
-const OVER: &str = "the hold was over before its holder had heard of this, so its transaction may be saved";
 const NOT_ENDED: &str = "this hold can't be ended safely: its statement may have given rows that are not saved \
     yet, or it is committing. End its process to free the lock";
 const UNCONFIRMED: &str = "this hold can't be ended safely, and its transaction may be saved, though it no longer has the \
-    lock. It has finished by itself, or its process is dead, frozen or cut off; one that comes back is told to end";
+    lock. It has finished by itself, or its process is of an older release, dead, frozen or cut off; one that comes \
+    back may yet be ended";
 
 impl Owner {
     pub async fn answer_about_locks(self: &Arc<Self>, request: Request) -> Result<Locks, Refusal> {
@@ -66,7 +64,6 @@ impl Owner {
             return Err(Refusal::Invalid("the database has changed owners; try again".into()));
         }
         let (count, began) = (number % (1 << COUNT_BITS), now());
-        let mut last_held = None;
         loop {
             let (ending, spent) = (self.ask(OrderEnd(count))?, now() - began);
             match ending {
@@ -75,15 +72,8 @@ impl Owner {
                     self.ask(WithdrawOrder(count));
                     return Err(Refusal::Invalid(NOT_ENDED.into()));
                 }
-                Ending::StillHeld => last_held = Some(spent),
-                // It is as if the operator had come a moment later.
-                Ending::Gone
-                    if last_held.is_none_or(|held| held < WORD_TAKES && spent >= held + WORD_TAKES) =>
-                {
-                    return Err(Refusal::OutOfRange(OVER.into()));
-                }
                 Ending::Gone if spent >= ENDING_TAKES => return Err(Refusal::Invalid(UNCONFIRMED.into())),
-                Ending::Gone => {}
+                Ending::StillHeld | Ending::Gone => {}
             }
             tokio::time::sleep(POLL).await;
         }

@@ -117,6 +117,8 @@ impl Database {
             error == Error::Ended && self.make_fail(host, statement, Failure::of(&error, During::Commit));
         if is_stopped {
             self.machine.note_failing_start(statement);
+        } else if error == Error::Ended {
+            self.last_error = error.to_string();
         }
         self.machine.fail(error);
         is_stopped

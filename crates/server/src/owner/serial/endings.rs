@@ -18,45 +18,26 @@ struct Order {
     /// The hold's place among this owner's grants.
     count: u64,
     name: HoldName,
-    progress: Progress,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Progress {
-    Given,
-    Told,
-    Obeyed,
+    is_obeyed: bool,
 }
 
 impl Endings {
     /// A holder says that it has ended its hold.
     pub fn note_obeyed(&mut self, name: HoldName) {
-        self.0.iter_mut().filter(|it| it.name.fits(name)).for_each(|it| it.progress = Progress::Obeyed);
+        self.0.iter_mut().filter(|it| it.name.fits(name)).for_each(|it| it.is_obeyed = true);
     }
 }
 
 impl State {
-    /// The order for the hold of this name, which may have lapsed if it has a number.
-    fn order_for(&mut self, caller: Caller, name: HoldName) -> Option<&mut Order> {
+    /// Whether a claimant is now to be told to end its hold, which may have lapsed if it has a number.
+    pub(super) fn passes_order_on(&self, caller: Caller, name: HoldName) -> bool {
         if self.endings.0.is_empty() {
-            return None;
+            return false;
         }
         let own = self.holders.name_of(caller.into()).filter(|_| self.has_hold(caller, name));
-        self.endings.0.iter_mut().find(|order| {
+        self.endings.0.iter().any(|order| {
             own.is_some_and(|(_, count)| count == order.count) || name.number.is_some() && order.name == name
         })
-    }
-
-    /// Whether a claimant is now to be told to end its hold.
-    pub(super) fn passes_order_on(&mut self, caller: Caller, name: HoldName) -> bool {
-        self.order_for(caller, name).map(|it| it.progress = it.progress.max(Progress::Told)).is_some()
-    }
-
-    /// A writer is giving all up. Without a number, it has no other way to say that it has obeyed.
-    pub(super) fn note_farewell(&mut self, caller: Caller, name: HoldName) {
-        let order =
-            self.order_for(caller, name).filter(|it| name.number.is_none() && it.progress == Progress::Told);
-        order.into_iter().for_each(|it| it.progress = Progress::Obeyed);
     }
 }
 
@@ -67,7 +48,7 @@ pub enum Ending {
     /// The holder has said that it will save nothing.
     Obeyed,
     StillHeld,
-    /// It has finished by itself, or has lapsed and may come back.
+    /// It has finished by itself, has lapsed and may come back, or is of a release that gives no word.
     Gone,
 }
 
@@ -75,15 +56,15 @@ impl Question for OrderEnd {
     type Answer = Result<Ending, Refusal>;
 
     fn answer(self, Visit { state, .. }: &mut Visit) -> Self::Answer {
-        let progress = state.endings.0.iter().find(|it| it.count == self.0).map(|it| it.progress);
-        if progress == Some(Progress::Obeyed) {
+        let is_obeyed = state.endings.0.iter().find(|it| it.count == self.0).map(|it| it.is_obeyed);
+        if is_obeyed == Some(true) {
             return Ok(Ending::Obeyed);
         }
         let State { sequencer, holders, endings, .. } = state.serving()?;
         let mut held = sequencer.validator().reservations.holders().filter_map(|id| holders.name_of(id));
         let Some((name, count)) = held.find(|(_, count)| *count == self.0) else { return Ok(Ending::Gone) };
-        if progress.is_none() {
-            endings.0.push_front(Order { count, name, progress: Progress::Given });
+        if is_obeyed.is_none() {
+            endings.0.push_front(Order { count, name, is_obeyed: false });
             endings.0.truncate(MOST_KEPT);
         }
         Ok(Ending::StillHeld)

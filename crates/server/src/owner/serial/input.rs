@@ -170,7 +170,6 @@ impl Visit<'_> {
             waiter.reply.answer(Answer::Lost(AbortReason::NoTurn));
         }
         self.after_request_of(caller, |state, now| {
-            state.note_farewell(caller, name);
             state.lock_recovery.note_release(caller.into());
             state.sequencer.end(caller.into(), blamed, now);
         });
