@@ -174,7 +174,9 @@ class Attempt:
         # A connection learns that its lock has given way as its next statement starts. That is busy if a fault has taken it.
         sqlite3.Cursor(self.db).execute("SELECT 1").close()
         if not (self.has_lock and _locking.ask(self.db, _OFFER)):
-            raise _locking.busy(_UNGUARDED) if self.can_repeat() else sqlite3.OperationalError(_UNGUARDED)
+            # Beside a cursor that statement does not fail for an end which the function has caught.
+            may_repeat = self.can_repeat() and not (self.has_lock and _locking.was_ended(self.db))
+            raise _locking.busy(_UNGUARDED) if may_repeat else sqlite3.OperationalError(_UNGUARDED)
         if not self.helpers.offer:
             _locking.ask(self.db, f"{_OFFER} = off")
 

@@ -321,6 +321,11 @@ def is_spent(db: sqlite3.Connection) -> bool:
     return bool(_SPENT.search(ask(db, "PRAGMA pagefold_error") or ""))
 
 
+def was_ended(db: sqlite3.Connection) -> bool:
+    """Whether its last failure was the end of its hold, by an operator or by `idle-lock`."""
+    return "hold on the lock was ended" in (ask(db, "PRAGMA pagefold_error") or "")
+
+
 def spool(read: Callable[[int], bytes], length: float = math.inf) -> IO[bytes]:
     """Copies a request's body, so that nobody waits for a slow client while it has the lock."""
     copy: IO[bytes] = io.BytesIO() if length <= _BODY_BYTES_IN_MEMORY else tempfile.SpooledTemporaryFile(_BODY_BYTES_IN_MEMORY)

@@ -20,7 +20,8 @@ os.environ["PAGEFOLD_URL"] = url = serve("server").url
 def goes_wrong(number, has_cursor, caught, passes_on):
     """The function catches so many errors. It may then meet one more, which it passes on."""
     name, calls, cursors = f"shop{number}", [], []
-    connect(url, name, timeout=60).executescript("CREATE TABLE jobs(id); INSERT INTO jobs VALUES (1), (2), (3); CREATE TABLE done(id)")
+    first_user = connect(url, name, timeout=60)
+    first_user.executescript("CREATE TABLE jobs(id); INSERT INTO jobs VALUES (1), (2), (3); CREATE TABLE done(id)")
     db, beside = pagefold.connect(name), pagefold.connect(name)
 
     def write():

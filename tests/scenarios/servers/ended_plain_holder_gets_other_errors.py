@@ -22,4 +22,5 @@ for name, sql in ("write", WRITE), ("commit", "COMMIT"):
     told[name] = attempt(db, sql)
     db.rollback(), db.executescript(f"BEGIN; {WRITE}; COMMIT")
     counts.append(one(db, "SELECT count(*) FROM words"))
-verdict(any("INTERRUPT" not in str(it) for it in told.values()) or counts != [1, 1], f"ended holders were told {told}, and left {counts}")
+is_wrong = any("INTERRUPT" not in str(it) for it in told.values()) or counts != [1, 1]
+verdict(is_wrong, f"ended holders were told {told}, and left {counts}")
