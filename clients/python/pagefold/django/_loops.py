@@ -6,43 +6,102 @@ See journal/stale-reads-are-errors.md.
 
 import copy
 import functools
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+import json
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import suppress
+from datetime import date, time, timedelta
+from decimal import Decimal
 from typing import Any
-from weakref import WeakKeyDictionary
+from uuid import UUID
+from weakref import WeakKeyDictionary, WeakSet
 
 from django.db import OperationalError, connections
-from django.db.models import F, Func, Model, TextField
+from django.db.models import F, Func, Model, QuerySet, TextField
+from django.db.models.fields.files import FieldFile
+from django.db.models.lookups import Exact
 from django.db.models.query import ModelIterable
 
 from pagefold import _locking
 
+_UNCHANGING = (str, int, float, bytes, type(None), Decimal, date, time, timedelta, UUID)
+# A loop knows what it has written to so many of the latest rows.
+_ROWS_REMEMBERED = 10_000
 
-@dataclass
+
+class _Value:
+    """What a column held when others had made so many commits."""
+
+    __slots__ = ("_stored", "_value", "rivals")
+
+    def __init__(self, field: Any, value: Any, connection: Any, rivals: object) -> None:
+        # A file refers to its object, which would keep its own entry alive.
+        value = value.name if isinstance(value, FieldFile) else value
+        self._value, self.rivals = copy.deepcopy(value) if type(value) in (dict, list) else value, rivals
+        # The program may change such a value in place, and it may have no `__eq__`.
+        is_kept = isinstance(value, _UNCHANGING) or type(value) in (dict, list)
+        self._stored = None if is_kept else _stored(field, value, connection)
+
+    def matches(self, field: Any, value: Any, connection: Any) -> bool:
+        with suppress(Exception):
+            if value == self._value:
+                return True
+        return (self._stored or _stored(field, self._value, connection)) == _stored(field, value, connection)
+
+
+def _stored(field: Any, value: Any, connection: Any) -> object:
+    with suppress(Exception):
+        return (field.get_db_prep_save(value, connection),)
+    return object()
+
+
 class _Loop:
-    alias: str
-    db: Any
-    data_version: str | None
-    is_over: bool = False
+    def __init__(self, connection: Any) -> None:
+        self.connection, self._db = connection, connection.connection
+        self.first_rivals = self.rivals()
+        #: Those that still hand its objects out. A prefetch does after the query has ended.
+        self.readers = 1
+        #: By row and column, what its own writes may have left. That is one value once they have committed. None is the query's.
+        self._written: OrderedDict[tuple[object, object], dict[str, list[_Value | None]]] = OrderedDict()
 
-    def has_had_rivals(self) -> bool:
-        return _data_version(self.db) != self.data_version
+    def rivals(self) -> object:
+        """Changes with each commit of another connection's. On a cluster `data_version` changes with its own too."""
+        version, stats = (_locking.ask(self._db, f"PRAGMA pagefold_{it}") for it in ("version", "stats"))
+        if version and stats:
+            return int(version) - json.loads(stats)["commits"]
+        return _locking.ask(self._db, "PRAGMA data_version") or object()
 
+    def expected(self, field: Any, key: object, loaded: _Value) -> list[_Value]:
+        return [it or loaded for it in self._written.get((field.model, key), {}).get(field.attname, [None])]
 
-def _data_version(db: Any) -> str | None:
-    return _locking.ask(db, "PRAGMA data_version")
+    def note_write(self, field: Any, key: object, new: _Value) -> None:
+        columns = self._written[field.model, key] = self._written.pop((field.model, key), {})
+        committed, *unsure = columns.get(field.attname, [None])
+        columns[field.attname] = [committed, *unsure[-8:], new]
+        if self.connection.autocommit or self.connection.in_atomic_block and self.connection.commit_on_exit:
+            self.connection.on_commit(lambda: columns.update({field.attname: [new]}))
+        if len(self._written) > _ROWS_REMEMBERED:
+            self._written.popitem(last=False)
 
 
 # By an object's `_state`, which no copy of it shares: its loop, and its values as they came.
-_loaded: WeakKeyDictionary[object, tuple[_Loop, dict[str, Any]]] = WeakKeyDictionary()
+_loaded: WeakKeyDictionary[object, tuple[_Loop, dict[str, _Value]]] = WeakKeyDictionary()
+_by_connection: WeakKeyDictionary[object, WeakSet[_Loop]] = WeakKeyDictionary()
 
 
 @functools.cache
 def guard() -> None:
     """Django has no hook for any of these."""
-    ModelIterable.__iter__ = _noting(ModelIterable.__iter__)  # type: ignore[method-assign]
-    Model._do_update = _checking(Model._do_update)  # type: ignore[method-assign]
-    Model.refresh_from_db = _forgetting(Model.refresh_from_db)  # type: ignore[method-assign]
+    hooks: list[tuple[type, str, Callable[[Any], object]]] = [
+        (ModelIterable, "__iter__", _noting),
+        (QuerySet, "_iterator", _prolonging),
+        (QuerySet, "aiterator", _prolonging_async),
+        (QuerySet, "update", _following),
+        (Model, "_do_update", _checking),
+        (Model, "refresh_from_db", _forgetting),
+    ]
+    for owner, name, wrap in hooks:
+        setattr(owner, name, wrap(getattr(owner, name)))
 
 
 def _noting(plain: Callable[[Any], Iterator[Model]]) -> Callable[[Any], Iterator[Any]]:
@@ -55,12 +114,12 @@ def _noting(plain: Callable[[Any], Iterator[Model]]) -> Callable[[Any], Iterator
         loop = None
         try:
             for instance in plain(iterable):
-                loop = loop or _Loop(connection.alias, connection.connection, _data_version(connection.connection))
+                if not loop:
+                    _by_connection.setdefault(connection, WeakSet()).add(loop := _Loop(connection))
                 _note(instance, loop)
                 yield instance
         finally:
-            if loop:
-                loop.is_over = True
+            _leave(loop)
 
     @functools.wraps(plain)
     def iterate(iterable: Any) -> Iterator[Model]:
@@ -69,13 +128,49 @@ def _noting(plain: Callable[[Any], Iterator[Model]]) -> Callable[[Any], Iterator
     return iterate
 
 
+def _join(row: object) -> _Loop | None:
+    if not (isinstance(row, Model) and (entry := _loaded.get(row._state))):
+        return None
+    entry[0].readers += 1
+    return entry[0]
+
+
+def _leave(loop: _Loop | None) -> None:
+    if loop:
+        loop.readers -= 1
+
+
+def _prolonging(plain: Callable[..., Iterator[Any]]) -> Callable[..., Iterator[Any]]:
+    @functools.wraps(plain)
+    def iterate(*arguments: Any, **options: Any) -> Iterator[Any]:
+        loop = None
+        try:
+            for row in plain(*arguments, **options):
+                loop = loop or _join(row)
+                yield row
+        finally:
+            _leave(loop)
+
+    return iterate
+
+
+def _prolonging_async(plain: Callable[..., AsyncIterator[Any]]) -> Callable[..., AsyncIterator[Any]]:
+    @functools.wraps(plain)
+    async def iterate(*arguments: Any, **options: Any) -> AsyncIterator[Any]:
+        loop = None
+        try:
+            async for row in plain(*arguments, **options):
+                loop = loop or _join(row)
+                yield row
+        finally:
+            _leave(loop)
+
+    return iterate
+
+
 def _note(instance: Model, loop: _Loop) -> None:
-    values = vars(instance).copy()
-    for name, value in values.items():
-        if type(value) in (dict, list):
-            values[name] = copy.deepcopy(value)
-    # It would keep its own entry alive.
-    _loaded[values.pop("_state")] = loop, values
+    given = [(it, vars(instance)[it.attname]) for it in instance._meta.concrete_fields if it.attname in vars(instance)]
+    _loaded[instance._state] = loop, {it.attname: _Value(it, value, loop.connection, loop.first_rivals) for it, value in given}
     for related in instance._state.fields_cache.values():
         if related is not None and related._state not in _loaded:
             _note(related, loop)
@@ -94,23 +189,57 @@ def _forgetting(plain: Callable[..., None]) -> Callable[..., None]:
     return refresh
 
 
+def _is_expression(value: object) -> bool:
+    """One such as `F("n") + 1` goes by the newest row."""
+    return hasattr(value, "resolve_expression")
+
+
+def _only_key(rows: Any) -> object:
+    """The key that a query asks for, as by `filter(pk=1)`."""
+    where = rows.query.where
+    for it in where.children if where.connector == "AND" and not where.negated else ():
+        is_key = isinstance(it, Exact) and getattr(it.lhs, "target", None) is rows.model._meta.pk
+        if is_key and it.lhs.alias == rows.model._meta.db_table and isinstance(it.rhs, _UNCHANGING):
+            return it.rhs
+    return None
+
+
+def _following(plain: Callable[..., int]) -> Callable[..., int]:
+    @functools.wraps(plain)
+    def update(rows: Any, /, **values: Any) -> int:
+        count = plain(rows, **values)
+        if count and _by_connection and (key := _only_key(rows)) is not None:
+            for loop in [it for it in _by_connection.get(connections[rows.db], ()) if it.readers]:
+                for name, value in values.items():
+                    if not _is_expression(value):
+                        field, plain_value = rows.model._meta.get_field(name), value.pk if isinstance(value, Model) else value
+                        loop.note_write(field, key, _Value(field, plain_value, loop.connection, loop.first_rivals))
+        return count
+
+    return update
+
+
 def _checking(plain: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(plain)
     def update(instance: Model, rows: Any, using: str, key: Any, values: Any, *more: Any, **options: Any) -> Any:
         loop, loaded = _loaded.get(instance._state, (None, {}))
-        # An expression such as `F("n") + 1` goes by the newest row.
-        names = [it.attname for it, _, value in values if it.attname in loaded and not hasattr(value, "resolve_expression")]
-        if not (loop and names) or loop.is_over or loop.alias != using or loaded.get(rows.model._meta.pk.attname, key) != key:
+        checked = {it: value for it, _, value in values if it.attname in loaded and not _is_expression(value)}
+        if not (loop and loop.readers and checked) or loop.connection.alias != using:
             return plain(instance, rows, using, key, values, *more, **options)
+        if (first_key := loaded.get((pk := rows.model._meta.pk).attname)) and not first_key.matches(pk, key, loop.connection):
+            return plain(instance, rows, using, key, values, *more, **options)
+        expected = {it: loop.expected(it, key, loaded[it.attname]) for it in checked}
         # What the row holds now, also as text that needs no conversion, so that the update can ask for just that.
-        texts = {f"pagefold_{name}": Func(F(name), function="quote", output_field=TextField()) for name in names}
+        texts = {f"pagefold_{it.attname}": Func(F(it.attname), function="quote", output_field=TextField()) for it in checked}
         tried = outcome = None
         while True:
             present = next(iter(rows.filter(pk=key).select_related(None).defer(None).annotate(**texts)), None)
-            is_same = present is not None and all(vars(present).get(name) == loaded[name] for name in names)
-            if not is_same and loop.has_had_rivals():
-                reason = f"another writer has changed this {type(instance).__name__} since iterator() read it; load it again"
-                raise OperationalError(f"database is locked: {reason}") from _locking.busy(reason)
+            rivals = loop.rivals()
+            for field, known in expected.items():
+                is_same = present and any(it.matches(field, vars(present).get(field.attname), loop.connection) for it in known)
+                if not is_same and all(it.rivals != rivals for it in known):
+                    reason = f"another writer has changed this {type(instance).__name__} since iterator() read it; load it again"
+                    raise OperationalError(f"database is locked: {reason}") from _locking.busy(reason)
             held = present and {it: getattr(present, it) for it in texts}
             # A view or a trigger may report no row, whoever else writes.
             if held == tried and held:
@@ -118,8 +247,8 @@ def _checking(plain: Callable[..., Any]) -> Callable[..., Any]:
             tried, unchanged = held, rows.alias(**texts).filter(**held) if held else rows
             if (outcome := plain(instance, unchanged, using, key, values, *more, **options)) or not held:
                 break
-        for name in names:
-            del loaded[name]
+        for field, value in checked.items():
+            loop.note_write(field, key, _Value(field, value, loop.connection, rivals))
         return outcome
 
     return update
