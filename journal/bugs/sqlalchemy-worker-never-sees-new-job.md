@@ -13,4 +13,7 @@
 
 **Test.** `tests/scenarios/packages/sqlalchemy_worker_never_sees_new_job.py`, and `tests/known-bugs/packages/sqlalchemy_worker_with_clock_sees_no_job.py`.
 
-**Cost.** Under `lock_transactions()`, such a session polls without the lock once it has let that go, so its write can be busy.
+**Cost.** Under `lock_transactions()`, such a session polls without the lock once it has let that go, and takes it again to write. That write can be busy if another has changed what the last poll read.
+
+**The fix dropped the lock.** An independent tester found that with `writers=one`, a session that had repeated an empty query then wrote without the lock, and lost at its commit. The new transaction was always named `concurrent`.
+It now has that name only under `lock_transactions()`, and then takes the lock at its first write. The test is `tests/scenarios/packages/repeated_query_makes_session_lose.py`.

@@ -43,6 +43,8 @@ class _Transaction:
     #: Its statement and parameters, while it has sent no other, and whether that has been seen to give no row.
     only_query: tuple[str, object] | None = None
     has_found_nothing: bool = False
+    #: It polls without the lock that the process has asked for, and takes that to write.
+    is_owed_lock: bool = False
 
 
 _transactions: dict[sqlite3.Connection, _Transaction] = {}
@@ -70,6 +72,9 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
                 _locking.begin(db, may_only_read=not (transaction.is_block or _locking.is_write(sql)))
         transaction.is_early = transaction.is_early and not _BEGINS_ON_A_FILE.match(sql)
     sql = _attempt.prepare(db, sql)
+    if transaction and transaction.is_owed_lock and _locking.is_write(sql):
+        transaction.is_owed_lock = False
+        _locking.take_lock(db)
     if transaction and transaction.name == "concurrent" and _locking.is_write(sql) and not _locking.has_lock(db):
         raise _locking.busy("the function has lost its lock, so what it has read on another bind may be out of date")
     return sql
@@ -86,7 +91,8 @@ def _note_query(db: sqlite3.Connection, query: tuple[str, object] | None) -> Non
     if is_repeat and is_free and db.in_transaction and not (_attempt.current() or _locking.keeps_writers_out(db)):
         _commit(db)
         # With the lock, it would keep all writers out between any two polls.
-        with _locking.naming("concurrent"):
+        transaction.is_owed_lock = _locking.is_on() and not _locking.is_reading()
+        with _locking.naming("concurrent") if transaction.is_owed_lock else nullcontext():
             _locking.begin(db, may_only_read=True)
 
 

@@ -192,6 +192,14 @@ def note_holder(db: sqlite3.Connection, has_lock: bool = True) -> None:
     _holders[db] = _Holder((_owner.get(), threading.get_ident()), has_lock)
 
 
+def take_lock(db: sqlite3.Connection) -> None:
+    """Comes before the first write of a transaction that has read without it."""
+    if db.in_transaction and db not in _holders and not _is_helping_holder(db):
+        note_holder(db)
+        _holders[db].has_started = _holders[db].has_written = True
+        sqlite3.Cursor(db).execute("PRAGMA pagefold_take_lock").close()
+
+
 def has_lock(db: sqlite3.Connection) -> bool:
     return db in _holders and _holders[db].has_lock
 
