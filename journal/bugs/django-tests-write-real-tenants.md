@@ -14,3 +14,7 @@ name, and the tests would empty it.
 **Test.** `django_tests_write_real_tenants.py` and `django_tests_are_denied.py` in `tests/scenarios/packages`.
 
 **Cost.** Tests of tenants don't run through the extension, and a `TestCase` does not roll their files back.
+
+**Two more ways.** An independent tester still emptied a real tenant through an alias that a plain `unittest` case added to the settings, and through a connection that was opened on import.
+While there is no test database, only the aliases and names that the settings had at the process's first connection are now real. A connection that was opened before the tests began is opened again at its next use.
+The test is `tests/scenarios/packages/django_tests_still_reach_tenants.py`. `pagefold.connect` still opens what it names, as `sqlite3.connect` would.

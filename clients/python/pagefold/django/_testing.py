@@ -57,18 +57,26 @@ def _copy(source: str, target: str) -> None:
         original.backup(copy)
 
 
-def _is_real(connection: Any) -> bool:
+@cache
+def first_names() -> set[tuple[str, str]]:
+    """The settings' aliases and names as the first connection is made, before a program has added its tenants."""
+    return {(alias, str(it.get("NAME"))) for alias, it in connections.settings.items()}
+
+
+def is_real(connection: Any) -> bool:
+    """Whether its name leads to the database of that name."""
     if _by_alias:
         return False
     # Tests that ask for no database get none. Django then keeps them only from the connections of its settings.
     is_testing = hasattr(getattr(sys.modules.get("django.test.utils"), "_TestState", None), "saved_data")
-    return not is_testing or connection.settings_dict is connections.settings.get(connection.alias)
+    is_first = (connection.alias, str(connection.settings_dict["NAME"])) in first_names()
+    return not is_testing or is_first and connection.settings_dict is connections.settings.get(connection.alias)
 
 
 def uri(connection: Any) -> str:
     """What a connection of Django's is to open."""
     name = str(connection.settings_dict["NAME"])
-    if _is_real(connection):
+    if is_real(connection):
         return str(connection.uri(name))
     known = [it for it in (_by_alias.get(connection.alias), *_by_alias.values()) if it]
     if own := next((it for it in known if it.name == name), None):
