@@ -329,6 +329,8 @@ def _version(db: sqlite3.Connection) -> int:
 def before_commit(db: sqlite3.Connection | None) -> None:
     own = [it for it in _attempts() if it.db is db and not it.has_committed]
     for attempt in own:
+        # The function may be committing by itself.
+        _count_reads()
         attempt.note_other_reads()
     _lock([it for it in own if it._whole.looks_beside])
     for attempt in own:
