@@ -59,10 +59,10 @@ class Levels {
    */
   raw = new WeakMap();
   /**
-   * A request's BEGIN through the data source, until it has answered.
+   * Ends after a request's BEGIN through the data source and all that was sent behind it, and fails if that BEGIN does.
    * @type {WeakMap<object, Promise<unknown>>}
    */
-  beginning = new WeakMap();
+  lines = new WeakMap();
   /** A statement has been admitted, and has yet to run. */
   #isTaken = false;
   #lastRan = 0;
@@ -70,6 +70,16 @@ class Levels {
   /** @param {import("better-sqlite3").Database} db */
   constructor(db) {
     this.db = db;
+  }
+
+  /**
+   * @param {object} request
+   * @param {Promise<unknown>} line
+   */
+  extendLine(request, line) {
+    const end = () => this.lines.get(request) === line && this.lines.delete(request);
+    this.lines.set(request, line);
+    line.then(end, end);
   }
 
   /**

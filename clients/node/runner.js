@@ -12,8 +12,9 @@ const { currentRequest, turns } = require("./requests");
  * @typedef {import("better-sqlite3").Statement} Statement
  */
 
-const COMMIT = /^\s*(COMMIT|END)\b/i;
-const [BEGIN, ROLLBACK] = [/^\s*BEGIN\b/i, /^\s*ROLLBACK\b(?![^;]*\bTO\b)/i];
+const startingWith = (/** @type {RegExp} */ words) => new RegExp(/^(?:\s|--[^\n]*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*/.source + words.source, "i");
+const [BEGIN, COMMIT, ROLLBACK] = [/BEGIN\b/, /(COMMIT|END)\b/, /ROLLBACK\b(?![^;]*\bTO\b)/].map(startingWith);
+const MAY_BEGIN = startingWith(/(BEGIN|SAVEPOINT)\b/);
 const NO_OWNER =
   "a transaction that was begun by a statement has been rolled back, since its query runner is released, as the data source's is after each query. " +
   "Use dataSource.transaction(), or send all its statements through one dataSource.createQueryRunner(), or in one function under pagefold.retry. " +
@@ -101,12 +102,14 @@ const runnerOfOneCaller = (Shared) =>
      * @param {[string, ...unknown[]]} args
      */
     async query(...args) {
-      const [before, begins] = [this.#line ?? this.#requestsBegin(), BEGIN.test(args[0])];
+      const requests = this.#requestsLine();
+      const [before, begins] = [this.#line ?? requests, MAY_BEGIN.test(args[0])];
       // A subscriber's statement may be awaited by the one that it has heard of.
       if (!(before || begins) || currentScope().calls.some((it) => it.runner === this && it.isQuery && !it.isOver)) return this.#query(args);
       const sent = before ? before.then(() => this.#query(args)) : this.#query(args);
       const line = (this.#line = begins ? sent : sent.catch(() => before));
       line.catch(() => {});
+      if (requests && before === requests) this.#levels.extendLine(currentRequest() ?? this, line);
       try {
         return await sent;
       } finally {
@@ -114,10 +117,13 @@ const runnerOfOneCaller = (Shared) =>
       }
     }
 
-    /** The BEGIN that the running function under `retry` has under way, unless this is a subscriber that it awaits. */
-    #requestsBegin() {
-      const begin = this.#levels.beginning.get(currentRequest() ?? this);
-      return begin && !currentScope().calls.some((it) => it.isQuery && !it.isOver) ? begin : undefined;
+    /** The line of the running function under `retry`, unless that may be waiting for this code: a subscriber, or a nested transaction. */
+    #requestsLine() {
+      const line = this.#levels.lines.get(currentRequest() ?? this);
+      if (!line) return undefined;
+      const { calls, levels } = currentScope();
+      const isAwaited = [this.#call(), ...calls].some((it) => !it.isOver && (it.isQuery || it.begun.length > 0 || it.home.depth > 0));
+      return isAwaited || levels.some((it) => it.depth > 0 && !it.end) ? undefined : line;
     }
 
     /** @param {[string, ...unknown[]]} args */
@@ -267,7 +273,7 @@ const runnerOfOneCaller = (Shared) =>
     async #start(call, isolation) {
       if (isolation && !ISOLATION_LEVELS.includes(isolation)) throw new Error(`SQLite only supports ${ISOLATION_LEVELS.join(" and ")} isolation`);
       Object.assign(call, { hasStarted: true, lost: undefined });
-      const before = this.#requestsBegin();
+      const before = this.#requestsLine();
       if (before) await before;
       const [levels, own] = [this.#levels, this.#levelOf(call)];
       const around = homeOf(currentScope(), own);
@@ -368,4 +374,4 @@ const runnerOfOneCaller = (Shared) =>
     }
   };
 
-module.exports = { BEGIN, runnerOfOneCaller };
+module.exports = { MAY_BEGIN, runnerOfOneCaller };

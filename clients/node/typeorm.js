@@ -3,7 +3,7 @@
 const { currentScope, homeOf } = require("./callers");
 const { Levels } = require("./nesting");
 const { currentRequest } = require("./requests");
-const { BEGIN, runnerOfOneCaller } = require("./runner");
+const { MAY_BEGIN, runnerOfOneCaller } = require("./runner");
 
 const DRIVER = /[\\/]typeorm[\\/]driver[\\/]better-sqlite3[\\/]BetterSqlite3Driver\.js$/;
 // A manager's methods that begin a transaction, and end it.
@@ -46,9 +46,10 @@ function followBegins(sources) {
   const plain = sources.query;
   sources.query = function (/** @type {[string, unknown?, unknown?]} */ ...args) {
     const [sent, levels, request] = [plain.apply(this, args), connections.get(this.driver.databaseConnection), currentRequest()];
-    if (!levels || !request || args[2] || !BEGIN.test(args[0])) return sent;
-    levels.beginning.set(request, sent);
-    return sent.finally(() => levels.beginning.get(request) === sent && levels.beginning.delete(request));
+    if (!levels || !request || args[2] || !MAY_BEGIN.test(args[0])) return sent;
+    levels.extendLine(request, sent);
+    // A failure that the program ignores is still reported as unhandled.
+    return sent.finally(() => {});
   };
 }
 

@@ -11,3 +11,7 @@
 **Test.** `tests/scenarios/packages/typeorm_writes_behind_unawaited_begin.py`.
 
 **Cost.** None.
+
+**The fix was too narrow.** An independent tester found that a write was still refused behind a `SAVEPOINT`, a `BEGIN` with a comment, or the `ROLLBACK`. Only a text that started with `BEGIN` was known, and all that had waited for it
+went on at once, and so joined its transaction. Each such statement now waits for the one before it. Subscribers and nested transactions don't, since that line may be waiting for them.
+The test is `tests/scenarios/packages/typeorm_write_behind_rollback_is_refused.py`.
