@@ -34,3 +34,6 @@ A prototype took the lock again after each commit beside a cursor, and kept it u
 After one `fetchone()` and one write, a cursor that was left open kept a writer of another table out, and still did 4 s later. Programs leave such cursors all the time, so it was not kept.
 
 **Test.** `packages/save_inside_iterator_is_left_half_done`, which fails without the fix.
+
+**That test now accepts a loop on `pagefold.connect` that is busy half way,** as in WAL mode. An independent tester showed that a local file in DELETE mode finishes the loop, and that it is the rival who is busy there.
+`tests/known-bugs/packages/loop_beside_one_commit_stops_half_way.py` has that strict form, with the local file as its control. Both ways to pass it are those that were turned down above.
