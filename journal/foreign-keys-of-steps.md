@@ -31,3 +31,6 @@ An independent tester broke the first form in four ways.
 - It took the `ON` after an `OFF` to put back the earlier setting for all statements. So `OFF; …; ON; DELETE` left orphans, and no one choice suited a folder with Drizzle's generated and custom steps.
 - A stray `;` was taken for a statement's first word.
 - With `--no-transaction`, a dropped parent's children were checked after the file's own `COMMIT`.
+
+A second tester found that the second run saw the first's `last_insert_rowid()`, so an item was saved under another order (`tenants/step_saves_second_runs_values`). That is now put back.
+A statement with `RETURNING` or `changes()` is not run twice, and needs a choice. Equal counts can still hide different rows, if a trigger moves the very children that a key would delete. Those are the rows of keys that are off.

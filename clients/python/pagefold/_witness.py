@@ -13,7 +13,7 @@ _NUMBER = "PRAGMA pagefold_transaction"
 class Fate(NamedTuple):
     #: The function has committed something by itself.
     has_saved: bool
-    #: The transaction that it was given has written, and has ended unsaved.
+    #: The transaction that it was given has ended unsaved.
     has_lost_first: bool
     #: That one has, or a later one that had written.
     has_lost_any: bool
@@ -21,7 +21,7 @@ class Fate(NamedTuple):
     may_have_saved: bool = False
 
 
-_OPEN = Fate(has_saved=False, has_lost_first=False, has_lost_any=False)
+_WHOLE = Fate(has_saved=False, has_lost_first=False, has_lost_any=False)
 
 
 class _OnCluster:
@@ -37,10 +37,14 @@ class _OnCluster:
     def fate(self) -> Fate:
         unsaved = _locking.ask(self._db, f"{_NUMBER} = unsaved")
         has_saved = self._commits() not in (self._before, None)
-        # The extension may not have heard the statement that followed a write.
-        has_ended = unsaved is not None and not (has_saved or self._db.in_transaction)
-        has_lost_rows = unsaved == "false" and has_ended and self._db.total_changes != self._changes
-        return Fate(has_saved, unsaved in (self._number, None), unsaved != "false" or has_lost_rows)
+        if unsaved == self._number and not (has_saved or self._may_have_written()):
+            return _WHOLE
+        return Fate(has_saved, unsaved in (self._number, None), unsaved != "false")
+
+    def _may_have_written(self) -> bool:
+        """A function may roll back what has only read, unless it goes on to write by that."""
+        db = self._db
+        return db.in_transaction or db.total_changes != self._changes or _locking.ask(db, f"{_NUMBER} = written") != "false"
 
 
 class _OnFile:
@@ -55,11 +59,11 @@ class _OnFile:
     def fate(self) -> Fate:
         try:
             sqlite3.Cursor(self._db).execute("RELEASE pagefold_function")
-            return _OPEN
+            return _WHOLE
         except sqlite3.Error as error:
             # A write that has rows left is in the way, and will fail the commit too.
             if getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_BUSY:
-                return _OPEN
+                return _WHOLE
         is_saved = str(_locking.ask(self._db, "PRAGMA temp.user_version")) == str(self._mark)
         has_lost_later = getattr(self._db, "times_undone", 0) != self._times_undone
         return Fate(is_saved, not is_saved, not is_saved or has_lost_later, may_have_saved=True)

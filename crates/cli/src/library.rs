@@ -60,12 +60,14 @@ functions! {
     sqlite3_extended_errcode(Handle) -> c_int;
     sqlite3_finalize(Handle) -> c_int;
     sqlite3_get_autocommit(Handle) -> c_int;
+    sqlite3_last_insert_rowid(Handle) -> i64;
     sqlite3_libversion() -> Text;
     sqlite3_libversion_number() -> c_int;
     sqlite3_load_extension(Handle, Text, Text, *mut Text) -> c_int;
     sqlite3_open_v2(Text, *mut Handle, c_int, Text) -> c_int;
     sqlite3_prepare_v2(Handle, Text, c_int, *mut Handle, *mut Text) -> c_int;
     sqlite3_set_authorizer(Handle, Option<Authorizer>, *mut c_void) -> c_int;
+    sqlite3_set_last_insert_rowid(Handle, i64) -> ();
     sqlite3_step(Handle) -> c_int;
     sqlite3_stmt_isexplain(Handle) -> c_int;
     sqlite3_stmt_readonly(Handle) -> c_int;
@@ -220,6 +222,16 @@ impl Connection<'_> {
                 (self.library.sqlite3_total_changes64)(self.handle),
             )
         }
+    }
+
+    pub fn last_insert_rowid(&self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe { (self.library.sqlite3_last_insert_rowid)(self.handle) }
+    }
+
+    pub fn set_last_insert_rowid(&self, rowid: i64) {
+        // SAFETY: the connection is open.
+        unsafe { (self.library.sqlite3_set_last_insert_rowid)(self.handle, rowid) }
     }
 
     /// Whether a deferred foreign key is broken.

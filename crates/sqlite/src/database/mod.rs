@@ -137,8 +137,10 @@ pub struct Database {
     pub transaction: u64,
     /// Whether a package wants to know of any that ends unsaved.
     pub is_watched: bool,
-    /// The first that has not been saved, of those that have written since then.
+    /// The first that has not been saved, of the one that was open then and the later ones that have written.
     pub unsaved_transaction: Option<u64>,
+    /// Whether any of those has written.
+    pub has_watched_write: bool,
     backoff: Backoff,
     /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.
     unanswered: Option<(usize, u32)>,
@@ -155,6 +157,7 @@ impl Database {
             transaction: 0,
             is_watched: false,
             unsaved_transaction: None,
+            has_watched_write: false,
             connection,
             host: None,
             waiter: Waiter::default(),

@@ -205,6 +205,7 @@ impl Database {
     fn watch_for_unsaved(&mut self, host: &Host, statement: Statement<'_>) {
         if self.machine.is_writing() && host.schema().is_some_and(|it| it.has_journal()) {
             self.unsaved_transaction.get_or_insert(self.transaction);
+            self.has_watched_write = true;
         } else if statement.commits() && self.machine.check().is_ok() && !self.machine.has_stand_in(host) {
             self.unsaved_transaction.take_if(|it| *it == self.transaction);
         }

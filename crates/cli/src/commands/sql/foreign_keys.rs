@@ -44,6 +44,8 @@ pub enum Choice {
 pub struct Effects {
     setting: Option<String>,
     dropped: Option<String>,
+    /// It deletes or updates, as a key's action would.
+    alters_rows: bool,
 }
 
 impl Effects {
@@ -53,6 +55,10 @@ impl Effects {
                 self.setting = second.map(Into::into)
             }
             (ffi::SQLITE_DROP_TABLE, name) => self.dropped = name.map(Into::into),
+            // The first use of a table-valued function is heard as a change of the schema's table.
+            (ffi::SQLITE_DELETE | ffi::SQLITE_UPDATE, Some(table)) => {
+                self.alters_rows |= !table.starts_with("sqlite_")
+            }
             _ => {}
         }
     }
@@ -98,21 +104,21 @@ impl ForeignKeys {
         Ok(self.keys.get_or_insert_default())
     }
 
-    /// Runs a statement by `work`. The script's own transactions are inside ours if it `is_nested`.
+    /// Runs a statement by `work`, which returns what has been heard as it was prepared again. The script's own transactions are inside ours if it `is_nested`.
     pub fn run(
         &mut self,
         db: &Connection,
         (sql, writes): (&str, bool),
         effects: &Effects,
         is_nested: bool,
-        work: impl FnOnce() -> anyhow::Result<()>,
+        work: impl FnOnce() -> anyhow::Result<Effects>,
     ) -> anyhow::Result<()> {
         let verb = text::code(sql).find(|it| *it != ";").unwrap_or_default().as_bytes();
         if writes && is_any(verb, &["insert", "update", "delete", "replace", "with"]) {
             if !self.are_chosen() && !self.keys(db)?.is_empty() {
-                return self.run_both_ways(db, sql, work);
+                return self.run_both_ways(db, sql, effects, work);
             }
-            return self.enforce(db, self.chosen == Some(Choice::On)).and_then(|()| work());
+            return self.enforce(db, self.chosen == Some(Choice::On)).and_then(|()| work().map(drop));
         }
         if !is_nested && is_any(verb, &["commit", "end", "release"]) {
             self.check_children(db)?;
@@ -121,7 +127,7 @@ impl ForeignKeys {
         dropped.map(|table| self.allow_drop(db, table)).transpose()?;
         self.enforce(db, self.chosen == Some(Choice::On) && dropped.is_none())?;
         self.keys = None;
-        work()
+        work().map(drop)
     }
 
     /// If no key acts and none is broken in the end, it leaves the same rows with them on as with them off.
@@ -129,7 +135,8 @@ impl ForeignKeys {
         &mut self,
         db: &Connection,
         sql: &str,
-        work: impl FnOnce() -> anyhow::Result<()>,
+        effects: &Effects,
+        work: impl FnOnce() -> anyhow::Result<Effects>,
     ) -> anyhow::Result<()> {
         let may_act = self.keys(db)?.iter().any(|key| acts(&key.on_delete) || acts(&key.on_update));
         let is_alone = db.is_autocommit();
@@ -137,13 +144,17 @@ impl ForeignKeys {
         is_alone.then(|| execute(db, "BEGIN IMMEDIATE")).transpose()?;
         execute(db, "PRAGMA defer_foreign_keys = ON")?;
         may_act.then(|| execute(db, "SAVEPOINT pagefold_keys")).transpose()?;
-        let before = db.changes().1;
-        work()?;
+        let (before, rowid) = (db.changes().1, db.last_insert_rowid());
+        let alters_rows = work()?.alters_rows || effects.alters_rows;
         let (own, between) = db.changes();
         // Only a second run tells a key's changes from a trigger's.
-        if may_act && between - before != own {
+        if may_act && alters_rows && between - before != own {
             ensure!(!db.has_violations(), depends("it fails for a row that has no parent"));
+            // The second run is the one that is saved. These would tell it from the first.
+            let tells = |word: &str| is_any(word.as_bytes(), &["returning", "changes", "total_changes"]);
+            ensure!(!text::code(sql).any(tells), depends("it may change more rows"));
             execute(db, "ROLLBACK TO pagefold_keys")?;
+            db.set_last_insert_rowid(rowid);
             self.enforce(db, false)?;
             let between_runs = db.changes().1;
             execute(db, sql)?;

@@ -93,7 +93,9 @@ impl Script {
             } else {
                 ensure_unused(&attachments, db, &statement)?;
                 let sql = statement.sql();
-                keys.run(db, (&sql, writes), &effects, is_nested, || self.change(db, statement, changes))?;
+                keys.run(db, (&sql, writes), &effects, is_nested, || {
+                    self.change(db, statement, changes).map(|()| shared.take().2)
+                })?;
                 nested
                     .iter_mut()
                     .try_for_each(|nested| nested.follow(db, &heard, writes, keys.are_chosen()))?;
