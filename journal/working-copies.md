@@ -21,8 +21,8 @@ The cost is that a restarted server fills its files from the packs or their copi
 | **Keep the name, and let the owner delete one that nobody reads** | Chosen. |
 
 The maker reads its copy every 2 s, and the owner deletes it after ten looks without a request. Looks are counted, so a paused server deletes nothing. The server that forks takes the copy over at once, since
-only an owner looks. Followers and backups pass over such names, and no other database can be given one. A purge waits 30 s for each that is a relative, whatever the token covers, and otherwise fails.
-It also deletes those that an earlier `follow` has kept as dropped.
+only an owner looks. Followers and backups pass over such names, and no other database can be given one. A purge waits 30 s for each that [may have its rows](bugs/rehearsal-fails-other-tenants-purge.md), and otherwise fails.
+It also deletes those that an earlier `follow` has kept as dropped. At first the ending alone marked one, which [lost a user's fork](bugs/upgrade-deletes-fork-with-reserved-name.md).
 
 ## Integer keys
 

@@ -48,7 +48,9 @@ impl Scope {
     /// How much of the parent's name fits, since a name has 200 bytes at most.
     pub const ROOM_FOR_CLEARED_PARENT: usize = 200 - Self::CLEARING_TAG - Self::CLEARING.len();
     /// How the name ends of a fork on which a migration is rehearsed. Before it stands its parent's name.
-    pub const REHEARSAL: &str = ".pagefold-rehearsal";
+    pub const REHEARSAL: &str = ".5e7c1.pagefold-rehearsal";
+    /// The same in release 0.2.0, which let users give such names too.
+    pub const BARE_REHEARSAL: &str = ".pagefold-rehearsal";
 
     /// Whether the database of this name is in scope. Either kind of fork is so only together with its parent.
     pub fn covers(&self, name: &str) -> bool {
@@ -61,7 +63,14 @@ impl Scope {
     pub fn parent_of_working_copy(name: &str) -> Option<&str> {
         let tagged = name.strip_suffix(Self::CLEARING);
         let parent = tagged.and_then(|it| it.get(..it.len().checked_sub(Self::CLEARING_TAG)?));
-        parent.or(name.strip_suffix(Self::REHEARSAL))
+        parent.or(name.strip_suffix(Self::REHEARSAL)).or(name.strip_suffix(Self::BARE_REHEARSAL))
+    }
+
+    /// Whether such a name also has the tag that Pagefold gives. One without it may be a user's, from release 0.2.0.
+    pub fn is_working_copy(name: &str) -> bool {
+        let tag = name.strip_suffix(Self::CLEARING).and_then(|it| Some(it.rsplit_once(['.', '-'])?.1));
+        name.ends_with(Self::REHEARSAL)
+            || tag.is_some_and(|it| it.len() == Self::CLEARING_TAG - 1 && u64::from_str_radix(it, 16).is_ok())
     }
 
     /// What every name in scope starts with.

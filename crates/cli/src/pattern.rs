@@ -51,7 +51,9 @@ impl Pattern {
         let glob = |db: &rusqlite::Connection| {
             db.prepare_cached("SELECT ? GLOB ?")?.query_row([name.as_str(), &self.0], |row| row.get(0))
         };
-        [REHEARSAL, CLEARING].iter().all(|end| !name.as_str().ends_with(end) || self.0.ends_with(end))
+        [pagefold_access::Scope::BARE_REHEARSAL, CLEARING]
+            .iter()
+            .all(|end| !name.as_str().ends_with(end) || self.0.ends_with(end))
             && SCRATCH.with(glob).unwrap_or(false)
     }
 

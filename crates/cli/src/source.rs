@@ -5,7 +5,9 @@ use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
@@ -184,6 +186,26 @@ pub fn start_of(path: &Path) -> io::Result<Vec<u8>> {
 pub struct Scratch {
     folder: TempDir,
     _lock: File,
+    _cleaner: Option<Cleaner>,
+}
+
+/// A process that removes a folder once this one has died, in whatever way. SQLite can't open a file that has no name.
+struct Cleaner(Child);
+
+impl Cleaner {
+    fn of(folder: &Path) -> io::Result<Self> {
+        let mut shell = Command::new("/bin/sh");
+        shell.args(["-c", r#"trap '' HUP INT TERM; read -r line; command -p rm -rf -- "$0""#]).arg(folder);
+        // In a group of its own, which the terminal's signals don't reach.
+        shell.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        shell.spawn().map(Self)
+    }
+}
+
+impl Drop for Cleaner {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
 
 impl Scratch {
@@ -197,15 +219,15 @@ impl Scratch {
         let lock = File::open(folder.path())?;
         // Where that can't be done, nobody else can lock it to remove it either.
         _ = flock(&lock, FlockOperation::LockExclusive);
-        Ok(Self { folder, _lock: lock })
+        Ok(Self { _cleaner: Cleaner::of(folder.path()).ok(), folder, _lock: lock })
     }
 
     pub fn file(&self) -> PathBuf {
         self.folder.path().join("copy")
     }
 
-    /// Removes the copies that this user's killed imports have left.
-    fn remove_abandoned() {
+    /// Removes the copies that this user's commands have left when their cleaners died too, as in a power cut.
+    pub fn remove_abandoned() {
         let entries = fs::read_dir(env::temp_dir()).into_iter().flatten().flatten();
         for entry in
             entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(Self::PREFIX.as_bytes()))

@@ -56,8 +56,12 @@ impl Admin {
 
     /// Makes an empty database, unless another has the name. Of several who try at once, one succeeds.
     pub fn create(&self, name: &Name) -> Result<DatabaseId, Error> {
-        let process = self.client.process()?;
-        let request = Cluster::Create { name: name.clone(), nonce: process.commit_id().0 as u64 };
+        self.create_with_nonce(name, self.client.process()?.commit_id().0 as u64)
+    }
+
+    /// The same, but it also succeeds if a request with this nonce has made the database that has the name.
+    pub fn create_with_nonce(&self, name: &Name, nonce: u64) -> Result<DatabaseId, Error> {
+        let (process, request) = (self.client.process()?, Cluster::Create { name: name.clone(), nonce });
         match process.network.ask_any(request)?.map_err(|refusal| Error::refused(refusal, name))? {
             admin::Answer::Opened { database, .. } => Ok(database),
             _ => Err(Error::unexpected_answer()),

@@ -93,8 +93,13 @@ impl Purger<'_> {
 
     /// The other databases that may use packs which this one has, or once had: those that wrote them, and all their forks.
     pub async fn relatives(self) -> Result<BTreeSet<DatabaseId>, Error> {
+        self.relatives_through(self.homes()).await
+    }
+
+    /// The same for the packs that some of its homes wrote.
+    pub async fn relatives_through(self, homes: Vec<DatabaseId>) -> Result<BTreeSet<DatabaseId>, Error> {
         let (mut relatives, former_ids) = (BTreeSet::new(), self.0.manifest().extras.ancestors.clone());
-        for home in self.homes() {
+        for home in homes {
             let keys = Keys::of(home);
             let mut stores = vec![self.0.store.clone()];
             if self.0.store.get(keys.manifest.clone()).await?.is_some() && !former_ids.contains(&home) {
@@ -177,7 +182,8 @@ impl Purger<'_> {
         Ok(false)
     }
 
-    fn homes(self) -> Vec<DatabaseId> {
+    /// The databases that wrote its packs.
+    pub fn homes(self) -> Vec<DatabaseId> {
         self.0.manifest().lenders.iter().copied().chain([self.0.id]).collect()
     }
 }

@@ -173,7 +173,7 @@ impl Pass<'_> {
         }
         let is_kept = |(listing, state): &(Listing, State)| {
             matches!(state, State::Live | State::Dropped { .. })
-                && pagefold_access::Scope::parent_of_working_copy(listing.name.as_str()).is_none()
+                && !pagefold_access::Scope::is_working_copy(listing.name.as_str())
         };
         let mut databases: Vec<_> = inventory.into_iter().filter(is_kept).collect();
         self.done.borrow_mut().databases = databases.len();

@@ -4,11 +4,16 @@
 Cause: `destroy` (history/src/sweep.rs) only let the file be closed, which keeps it for five minutes of a server's running.
 """
 
+import contextlib
+from pathlib import Path
+
 from rig.connections import SERIES
 from rig.lone import elsewhere
 from rig.processes import has_open
 from rig.programs import pf, serve
 from rig.script import TMP, need, succeeded, verdict, wait_for
+
+CACHE, SECRET = Path(TMP, "data/cache"), b"SECRET" + b"x" * 500
 
 
 def run(*statements):
@@ -16,7 +21,15 @@ def run(*statements):
 
 
 def has_secret():
-    return has_open(server, TMP + "/data/cache", b"SECRET" + b"x" * 500)
+    return has_open(server, CACHE, SECRET)
+
+
+def is_in_folder():
+    for file in CACHE.rglob("*"):
+        with contextlib.suppress(OSError):
+            if file.is_file() and SECRET in file.read_bytes():
+                return True
+    return False
 
 
 def read_all():
@@ -29,4 +42,4 @@ run("CREATE TABLE t(v)", SERIES % 3000 + "INSERT INTO t SELECT printf('SECRET%.*
 succeeded(pf("gc", "shop"))
 need(wait_for(read_all, 200), "the database got no file of its current pages")
 succeeded(pf("drop", "shop", "--forever", "--yes"))
-verdict(not wait_for(lambda: not has_secret(), 60), "rows in the file of current pages after a drop for good")
+verdict(not wait_for(lambda: not has_secret() and not is_in_folder(), 60), "rows in the cache after a drop for good")

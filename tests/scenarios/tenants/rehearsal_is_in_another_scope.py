@@ -1,5 +1,5 @@
 """While `migrate --dry-run` rehearses on `acme`, a token for `acme.*` reads all of that database, which it does not cover.
-Promise: security.md (scopes). Cause: the fork is named `acme.pagefold-rehearsal`, and `Scope::covers` ties only a clearing
+Promise: security.md (scopes). Cause: the fork is named `acme.5e7c1.pagefold-rehearsal`, and `Scope::covers` ties only a clearing
 fork to its parent. Control: the token is for `acme/*`.
 """
 
@@ -21,7 +21,7 @@ if isinstance(elsewhere(url, "acme", "SELECT * FROM t"), list):
     give_up("the token covers the parent")
 seen = None
 while rehearsal.poll() is None and seen != [["private"]]:
-    seen = elsewhere(url, "acme.pagefold-rehearsal", "SELECT * FROM t")
+    seen = elsewhere(url, "acme.5e7c1.pagefold-rehearsal", "SELECT * FROM t")
 if seen is None or rehearsal.wait() != 0:
     give_up("the rehearsal failed, or ended too soon")
 verdict(seen == [["private"]], f"the other scope's token gets {seen}")

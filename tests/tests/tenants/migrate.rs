@@ -85,7 +85,7 @@ fn a_rehearsal_changes_nothing_a_canary_only_the_first_and_the_status_says_who_i
     );
     let settings = Settings { token: Some(fleet.token.clone()), ..Settings::new(&fleet.pagefold.url) };
     let admin = Admin::new(Client::new(settings).unwrap());
-    admin.fork_for_same_tenant("tenants/0", "tenants/0.pagefold-rehearsal", At::Latest).unwrap();
+    admin.fork_for_same_tenant("tenants/0", "tenants/0.5e7c1.pagefold-rehearsal", At::Latest).unwrap();
     fleet.assert_refused(&format!("{MIGRATE} --dry-run"), "2 would be applied, 0 done already, 1 failed");
     assert_eq!((fleet.prices(), fleet.lines("list")[0].as_array().unwrap().len()), (vec![7; 3], 3));
     for _ in 0..2 {

@@ -2,8 +2,9 @@ use std::fs::File;
 use std::io::Write;
 
 use anyhow::{Context, bail, ensure};
-use pagefold_client::{Admin, At, Client, Connection, Name, Purpose, Target};
-use pagefold_format::{DatabaseId, Label, Version};
+use pagefold_client::{Admin, At, Client, Connection, Error, Name, Purpose, Target};
+use pagefold_format::{DatabaseId, Label, Timestamp, Version};
+use pagefold_protocol::AllSettings;
 
 use super::{export, import, migrate};
 use crate::options::{When, admin};
@@ -12,6 +13,9 @@ use crate::scrub::scrub;
 use crate::source::{Scratch, Source};
 
 const LACKS_SETTINGS: &str = "it cannot be given the template's settings";
+const MICROS_IN_MINUTE: u64 = 60_000_000;
+/// Between the look at the cluster's date and the creation.
+const MOST_MINUTES_TO_CREATE: u64 = 2;
 
 /// Make a new database, empty or as a copy of a template
 ///
@@ -51,6 +55,7 @@ pub fn run(Args { name, from, when, format }: Args) -> anyhow::Result<()> {
 
 /// A local copy of one version.
 pub fn download(name: &Name, version: Version) -> anyhow::Result<Scratch> {
+    Scratch::remove_abandoned();
     let scratch = Scratch::new()?;
     let (mut db, mut file) =
         (export::open(Client::from_env()?, name, At::Version(version))?, File::create(scratch.file())?);
@@ -76,7 +81,7 @@ fn copy(admin: &Admin, name: &Name, template: &Name, at: At) -> anyhow::Result<V
     let source = Source::prepare(&scratch.file())?;
     drop(reading);
 
-    let admin = admin.expecting(name, create_or_resume(admin, name)?);
+    let admin = admin.expecting(name, create_or_resume(admin, name, &settings)?);
     let target = Target { name: name.to_string(), at: At::Latest, create: false, read_only: false };
     let mut db = Connection::open(Client::from_env()?, target)?;
     db.set_note(Some(Label::truncated("pagefold create")));
@@ -99,13 +104,34 @@ fn copy(admin: &Admin, name: &Name, template: &Name, at: At) -> anyhow::Result<V
 }
 
 /// A new database, or the empty one that an interrupted copy has left. Any other is somebody else's, even if it is empty.
-fn create_or_resume(admin: &Admin, name: &Name) -> anyhow::Result<DatabaseId> {
+///
+/// A server takes a creation with the same nonce for a repeat. So that is made of the name, the settings and the minute, and
+/// only a copy with the same settings can take over from a command that may still be giving its own.
+fn create_or_resume(admin: &Admin, name: &Name, settings: &AllSettings) -> anyhow::Result<DatabaseId> {
+    let create = |date: Timestamp, minutes_before: u64| {
+        let minute = (date.0 / MICROS_IN_MINUTE).saturating_sub(minutes_before);
+        let hash = blake3::hash(format!("{name} {minute} {settings:?}").as_bytes());
+        admin.create_with_nonce(name, u64::from_le_bytes(std::array::from_fn(|it| hash.as_bytes()[it])))
+    };
     if !admin.exists(name.as_str())? {
         admin.announce_copy(name)?;
-        return Ok(admin.create(name)?);
+        return Ok(create(admin.present()?.date, 0)?);
     }
-    let id = admin.info(name.as_str())?.listing.id;
+    let info = admin.info(name.as_str())?;
+    let id = info.listing.id;
     let unfinished = migrate::unfinished_among(&admin.expecting(name, id), std::slice::from_ref(name))?;
     ensure!(!unfinished.is_empty(), "it exists already");
-    Ok(id)
+    // A recovery has given it a version, and another id.
+    if info.head.version > Version(0) {
+        return Ok(id);
+    }
+    for minutes_before in 0..=MOST_MINUTES_TO_CREATE {
+        match create(info.listing.created, minutes_before) {
+            Err(Error::Invalid(_)) => {}
+            repeated => return Ok(repeated?),
+        }
+    }
+    bail!(
+        "it exists already, and is empty, but no copy with these settings has made it; drop it if nobody needs it"
+    )
 }

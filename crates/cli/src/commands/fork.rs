@@ -79,7 +79,7 @@ fn fork_without_remains(admin: &Admin, name: &Name, new: &Name, at: At) -> anyho
     let Some(clearing) = Clearing::of(name, version).with_context(advice)? else {
         return Ok(admin.fork_for_same_tenant(name.as_str(), new.as_str(), At::Version(version))?);
     };
-    for left in admin.list_under(&prefix)?.iter().filter(|it| it.name.as_str().ends_with(CLEARING)) {
+    for left in admin.list_under(&prefix)?.iter().filter(|it| Scope::is_working_copy(it.name.as_str())) {
         working_copy::delete(admin, left.name.as_str())?;
     }
     let between: Name = between.parse().with_context(advice)?;

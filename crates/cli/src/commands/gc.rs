@@ -10,6 +10,7 @@ use super::status::supervised;
 use crate::options::admin;
 use crate::scrub::dividers;
 use crate::scrub::kept_keys::OldestVersion;
+use crate::source::Scratch;
 use crate::{output, working_copy};
 
 const MOST_ROUNDS: u32 = 16;
@@ -195,6 +196,8 @@ fn purge_region(admin: &Admin, name: &Name) -> anyhow::Result<Outcome> {
         return purge_region(admin, name);
     }
     check_no_replaced_copy(admin, name, &dropped)?;
+    working_copy::check_none_in_doubt(admin, name, &dropped)?;
+    Scratch::remove_abandoned();
     Ok(Outcome { notes, delays, follower })
 }
 

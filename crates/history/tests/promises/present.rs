@@ -19,8 +19,12 @@ const A_WHILE: Duration = Duration::from_secs(5);
 
 /// A server with memory for a few dozen pages, and a folder for the present alone.
 fn server(world: &mut World, folder: &Path) -> Arc<Archive> {
+    server_with_memory(world, folder, 32 << 10)
+}
+
+fn server_with_memory(world: &mut World, folder: &Path, bytes: u64) -> Arc<Archive> {
     let presents = Presents::within(DiskCache::open(folder.into(), 64 << 20).unwrap());
-    (world.options.presents, world.options.cache_bytes) = (Some(presents), 32 << 10);
+    (world.options.presents, world.options.cache_bytes) = (Some(presents), bytes);
     let server = world.server();
     world.options.presents = None;
     server
@@ -47,6 +51,10 @@ async fn read_each(world: &World, db: &Database, versions: &Versions) -> u64 {
 /// A database whose pages have changed in several layers, and whose owner has filled its file.
 async fn aged(world: &mut World, folder: &Path) -> (Database, Arc<Archive>) {
     let server = server(world, folder);
+    aged_on(world, server).await
+}
+
+async fn aged_on(world: &mut World, server: Arc<Archive>) -> (Database, Arc<Archive>) {
     let mut db = world.create_on(server.clone(), 1).await;
     db.history.close();
     db.load(PAGES).await;
@@ -92,13 +100,14 @@ async fn an_owner_and_a_follower_read_the_present_without_the_packs_as_it_change
 #[tokio::test(start_paused = true)]
 async fn only_the_pages_that_are_damaged_come_from_the_packs() {
     let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
-    let (db, server) = aged(&mut world, folder.path()).await;
+    // So little that it can't stand in for the file.
+    let server = server_with_memory(&mut world, folder.path(), 4 << 10);
+    let (db, server) = aged_on(&mut world, server).await;
     let file = fs::File::options().write(true).open(&files(folder.path())[0]).unwrap();
     file.write_all_at(b"damage", 300 * 512).unwrap();
 
     assert!((1..20).contains(&read_each(&world, &db, db.history.versions()).await));
-    // The memory has up to 64 of them.
-    assert!(server.presents().unwrap().reads() > u64::from(PAGES) - 64 - 10);
+    assert!(server.presents().unwrap().reads() > u64::from(PAGES) - 10);
 }
 
 #[tokio::test(start_paused = true)]

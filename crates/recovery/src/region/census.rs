@@ -89,7 +89,7 @@ impl Pair {
             };
         }
         // Each ends with the command that made it, so a copy would only keep its rows from a purge.
-        subjects.retain(|(name, _), _| Scope::parent_of_working_copy(name.as_str()).is_none());
+        subjects.retain(|(name, _), _| !Scope::is_working_copy(name.as_str()));
         Ok((subjects, overview))
     }
 

@@ -8,7 +8,7 @@ use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Error, History, purge_and_explain};
 use pagefold_protocol::Refusal;
-use pagefold_protocol::admin::Answer;
+use pagefold_protocol::admin::{Answer, Listing};
 use pagefold_protocol::storage::{Copies, Forget, Report, Request};
 
 use crate::access::authorization::{allow, denied};
@@ -44,11 +44,10 @@ impl Node {
             }
             Request::Purge(time) | Request::PurgeRelative(time) => {
                 history.times().vouch_for(time);
-                if let Request::Purge(_) = request {
-                    let relatives = Vec::from_iter(history.purger().relatives().await.map_err(refusal::of)?);
-                    if !Box::pin(self.outlast_working_copies(relatives)).await? {
-                        delays.push("a `fork` or a `migrate --dry-run` is working in a copy of it; purge again once that has ended".into());
-                    }
+                if let Request::Purge(_) = request
+                    && !Box::pin(self.outlast_copies_of(grant, history)).await?
+                {
+                    delays.push("a `fork` or a `migrate --dry-run` is working in a copy of it; purge again once that has ended".into());
                 }
                 let_brief_pins_lapse(owner).await;
                 let purge = purge_and_explain(history, || history.purger().purge());
@@ -105,6 +104,15 @@ impl Node {
             copies,
         };
         Ok(if delays.is_empty() { Answer::Storage(report) } else { Answer::Unfinished(report, delays) })
+    }
+
+    /// Waits for the working copies of its relatives, except those of another scope that share only what another scope wrote.
+    async fn outlast_copies_of(&self, grant: &Grant, history: &History) -> Result<bool, Refusal> {
+        let own_homes = self.homes_in_scope(grant, history, &history.purger().homes()).await?;
+        let close = history.purger().relatives_through(own_homes).await.map_err(refusal::of)?;
+        let relatives = Vec::from_iter(history.purger().relatives().await.map_err(refusal::of)?);
+        let matters = |it: &Listing| close.contains(&it.id) || grant.databases.covers(it.name.as_str());
+        self.outlast_working_copies(relatives, matters).await
     }
 
     /// Lists the relatives that the caller can purge by name, and purges those that are dropped. Fails if another needs it.

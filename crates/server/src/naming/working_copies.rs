@@ -27,7 +27,7 @@ const LONGEST_UNREAD: Duration = Duration::from_secs(20);
 const PURGE_WAITS: Duration = Duration::from_secs(30);
 
 pub fn is_working_copy(listing: &Listing) -> bool {
-    Scope::parent_of_working_copy(listing.name.as_str()).is_some()
+    Scope::is_working_copy(listing.name.as_str())
 }
 
 impl Node {
@@ -69,12 +69,20 @@ impl Node {
         }
     }
 
-    /// Waits for the working copies among some databases to go, and says whether all have.
-    pub async fn outlast_working_copies(&self, mut ids: Vec<DatabaseId>) -> Result<bool, Refusal> {
+    /// Waits for the working copies among some databases to go, if they matter, and says whether all have.
+    pub async fn outlast_working_copies(
+        &self,
+        mut ids: Vec<DatabaseId>,
+        matters: impl Fn(&Listing) -> bool,
+    ) -> Result<bool, Refusal> {
         let began = Instant::now();
         while let Some(&id) = ids.last() {
             match OwnershipRecord::of(&self.groups, id).await? {
-                Some(record) if is_working_copy(&record.listing) && self.is_in_use(&record).await? => {
+                Some(record)
+                    if is_working_copy(&record.listing)
+                        && matters(&record.listing)
+                        && self.is_in_use(&record).await? =>
+                {
                     if began.elapsed() > PURGE_WAITS {
                         return Ok(false);
                     }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use pagefold_client::{Admin, At, Client, Connection, Ids, Name, Purpose, Target};
+use pagefold_client::{Admin, At, Client, Connection, Error, Ids, Name, Purpose, Target};
 use pagefold_format::{Label, Version, header};
 
 use crate::each::Each;
@@ -168,9 +168,17 @@ fn notice(tables: &[String], name: &Name) -> String {
     )
 }
 
-/// Must come before a name is made for a copy. It keeps `migrate` from taking what a kill leaves for a new tenant.
-fn announce(admin: &Admin, name: &Name) -> Result<(), pagefold_client::Error> {
-    if admin.exists(name.as_str())? { Ok(()) } else { admin.announce_copy(name) }
+/// An open could create it too, but does not wait for a lost request to expire.
+fn create_if_missing(admin: &Admin, name: &Name) -> Result<(), Error> {
+    if admin.exists(name.as_str())? {
+        return Ok(());
+    }
+    // This keeps `migrate` from taking what a kill leaves for a new tenant.
+    admin.announce_copy(name)?;
+    match admin.create(name) {
+        Err(Error::Invalid(_)) if admin.exists(name.as_str())? => Ok(()),
+        created => created.map(drop),
+    }
 }
 
 /// Fills a new or empty database in one commit.
@@ -181,8 +189,8 @@ pub fn copy(
     note: Option<Label>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Version> {
-    announce(&Admin::new(client.clone()), name)?;
-    let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
+    create_if_missing(&Admin::new(client.clone()), name)?;
+    let target = Target { name: name.to_string(), at: At::Latest, create: false, read_only: false };
     let mut db = Connection::open(client.clone(), target)?;
     db.set_note(note);
     fill(source, &mut db, &Admin::new(client), name, progress)?;
