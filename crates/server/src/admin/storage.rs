@@ -220,6 +220,7 @@ impl Node {
         ownership: OwnershipRecord,
         time: Option<Timestamp>,
     ) -> Result<Vec<String>, Refusal> {
+        Newcomer::new(&self.groups, &self.heartbeat.cache).allow_deletion(&ownership.listing).await?;
         let changing = || Refusal::Later("a fork is being made, recovered, purged or brought back".into());
         let (id, group) = (ownership.listing.id, self.groups.of(ownership.listing.id).await?);
         let ownership = self.settle_drop(&group, ownership).await?;

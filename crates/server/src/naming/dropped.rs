@@ -130,11 +130,6 @@ impl Node {
             }
             recovery::Dropped::Purge(database) => {
                 let (group, ownership) = find(database).await?;
-                if let OwnershipState::Discarding(_) | OwnershipState::Discarded(_) = ownership.state {
-                    Newcomer::new(&self.groups, &self.heartbeat.cache)
-                        .allow_deletion(&ownership.listing)
-                        .await?;
-                }
                 // The record was read first, so what is purged is a drop from before the mandate ended.
                 take_mandate(&ownership.listing.name).await?.spend().await?;
                 let (detail, purge) = (format!("id {database}, for good"), self.purge(&group, &ownership));
@@ -350,6 +345,7 @@ impl Node {
     async fn purge(&self, group: &Group, ownership: &OwnershipRecord) -> Result<(), Refusal> {
         match ownership.state {
             OwnershipState::Discarding(_) | OwnershipState::Discarded(_) => {
+                Newcomer::new(&self.groups, &self.heartbeat.cache).allow_deletion(&ownership.listing).await?;
                 let id = ownership.listing.id;
                 if self.archive.has_gone_back_to_drop(id).await.map_err(refusal::of)? {
                     // This fails if it has been held since.
