@@ -63,7 +63,8 @@ A wrong guess: a `follow` that stands by was always to wait a second after it la
 - If the holder's machine dies while the follower is down, a second `follow` can't keep the source going.
 - Until `follow` and both clusters are upgraded, `promote --source-is-down` asks for the word.
 - `promote --follower-was-not-promoted` and `--forget-follower` wait up to 5 s for a follower that is lost.
-- A second `follow` prints its first line 4 s later.
+- A second `follow` prints its first line 4 s later, and [takes 3 s to end](bugs/stopped-standby-leaves-source-stopping.md).
+- `--follower-was-not-promoted` [needs the word](bugs/source-without-its-term-resumes-unasked.md) whenever neither the follower nor a holder is heard.
 
 ## What is left
 

@@ -115,6 +115,8 @@ struct World {
     follows: [Follow; FOLLOWS],
     issued: Option<Issued>,
     is_promoted: bool,
+    /// The follower has lost its commit store, and is not recovered yet.
+    is_emptied: bool,
     letters: Vec<Letter>,
     paused_until: Vec<(Party, u64)>,
     cuts: BTreeSet<(Party, Party)>,
@@ -135,6 +137,7 @@ impl World {
             follows: Default::default(),
             issued: None,
             is_promoted: false,
+            is_emptied: false,
             letters: Vec::new(),
             paused_until: Vec::new(),
             cuts: BTreeSet::new(),
@@ -300,7 +303,7 @@ impl World {
     fn ask_follower(&mut self, run: u64, message: Message) -> Option<Message> {
         let date = Timestamp(self.now);
         match message {
-            Message::TakeTerm(_) if self.is_promoted => Some(Message::Taken(None)),
+            Message::TakeTerm(_) if self.is_promoted || self.is_emptied => Some(Message::Taken(None)),
             Message::TakeTerm(above) => {
                 self.issued = Some(Issued::next(self.issued, above, u128::from(run).to_le_bytes(), date));
                 Some(Message::Taken(self.issued.map(|it| it.term)))
@@ -488,6 +491,23 @@ fn after_any_faults_one_follow_keeps_the_source_going_and_then_attests_its_loss(
             assert!(world.servers.iter().all(|it| world.now < it.sure_until), "with seed {seed}");
         }
         assert_eq!(world.issued.map(|it| it.term), term, "with seed {seed}");
+        (0..FOLLOWS).for_each(|it| world.cut(it, (0..SERVERS).map(Party::Server)));
+        assert!(!world.has_two_histories(50, true) && world.is_promoted, "with seed {seed}");
+    }
+}
+
+#[test]
+fn a_follower_that_loses_its_store_stops_no_writes_and_has_a_term_again_once_it_is_recovered() {
+    for seed in 0..SEEDS / 100 {
+        let mut world = World::new(seed, None);
+        world.has_faults = false;
+        world.has_two_histories(15, false);
+        (world.issued, world.is_emptied) = (None, true);
+        for second in 0..40 {
+            world.is_emptied = second < 25;
+            world.has_two_histories(1, false);
+            assert!(world.servers.iter().all(|it| world.now < it.sure_until), "with seed {seed}");
+        }
         (0..FOLLOWS).for_each(|it| world.cut(it, (0..SERVERS).map(Party::Server)));
         assert!(!world.has_two_histories(50, true) && world.is_promoted, "with seed {seed}");
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_client::Touch;
-use pagefold_protocol::region::terms::{Sign, Term, TermStatus, in_force};
+use pagefold_protocol::region::terms::{Sign, Term, TermStatus};
 use pagefold_protocol::region::{Answer, Change, DOWN_AFTER, Overview, Request};
 use tokio::time::{sleep, timeout};
 
@@ -52,8 +52,8 @@ impl Cluster {
                 (Ok(None), _) => return Err(promoted()),
                 // Its holder keeps the source going.
                 (Err(_), FollowerWord::WasNotPromoted) if status.is_heard => None,
-                // A commit store that was lost has no record of a term.
-                (Err(why), FollowerWord::WasNotPromoted) if status.tenure.is_none_or(|it| !it.has_ended) => {
+                // Even if its term has ended: a commit store that was lost or put back has no record of a later one.
+                (Err(why), FollowerWord::WasNotPromoted) => {
                     return Err(Error::Refused(format!(
                         "nothing is changed, since the follower at {} cannot be told ({why}), and could then be promoted as if \
                          this cluster had stopped. If it is lost, pass --forget-follower instead. If you will see to it that \
@@ -61,7 +61,7 @@ impl Cluster {
                         peer.url
                     )));
                 }
-                (Err(_), _) => in_force(status.tenure),
+                (Err(_), _) => Some(status.tenure.map_or(Term { number: 0, holder: secret }, |it| it.term)),
             };
             let farewell = Farewell { term, servers: [seen.server.clone()].into(), ..Farewell::default() };
             if word != FollowerWord::IsForgotten && !farewell.say(self).await {
@@ -69,7 +69,9 @@ impl Cluster {
             }
         }
         let change = if word == FollowerWord::IsForgotten { Change::ForgetFollower } else { Change::Resume };
-        let Overview { ties, server, .. } = self.change_from(seen, change).await?;
+        // Only that server knows of the farewell.
+        let changed = self.ask_server(&seen.server, Request::ChangeFrom(seen.ties.serial, change)).await?;
+        let Overview { ties, server, .. } = super::overview(changed)?;
         if ties.followed().is_some() {
             return Err(Error::Refused("this cluster is the follower; run that on its source".into()));
         } else if ties.is_fenced {

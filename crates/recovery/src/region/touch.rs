@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use pagefold_client::{Error as ClientError, Touch};
-use pagefold_protocol::region::terms::{Holder, Sign, TermStatus, in_force};
+use pagefold_protocol::region::terms::{Holder, SILENT_AFTER, Sign, TermStatus, in_force};
 use pagefold_protocol::region::{Answer, Doubt, Pledge, Request};
 use tokio::runtime::Builder;
 use tokio::sync::{Notify, oneshot};
@@ -30,6 +30,12 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 const TO_GET_TERM: Duration = Duration::from_secs(1);
 /// How long `follow` puts off its first line for a term.
 const TO_BIND: Duration = Duration::from_secs(4);
+/// How long one that stands by puts off its end, to hear the holder or take over.
+const TO_HAND_OVER: Duration = Duration::from_secs(10);
+/// A server has acted on a farewell within this time.
+const TO_HEED: Duration = Duration::from_secs(1);
+const TO_RESUME: &str =
+    "Start `pagefold follow` again, or run `pagefold promote --follower-was-not-promoted` on the source";
 
 /// One `follow`'s hold on its source.
 #[derive(Clone)]
@@ -50,6 +56,8 @@ struct State {
     /// What a new term must be above.
     above: u64,
     wanted_since: Option<Instant>,
+    /// When a server last said that it had heard a holder lately.
+    holder_heard: u64,
     /// The servers from before this began that may not know of the follower, and so would never stop.
     uninformed: Option<BTreeSet<String>>,
     /// The runs of the servers that stop without the signs of some `follow`.
@@ -68,6 +76,7 @@ impl Hold {
             farewell: Farewell { secret, ..Farewell::default() },
             above: 0,
             wanted_since: None,
+            holder_heard: 0,
             uninformed: None,
             bound: HashMap::new(),
             pledged: BTreeSet::new(),
@@ -81,21 +90,49 @@ impl Hold {
         }))
     }
 
+    /// For one that is about to end, while it still signs. If it stands by, the holder may be lost already. So this waits until
+    /// the holder has been heard since, or it has taken over and has a term to end.
+    pub async fn hand_over(&self) -> Result<(), crate::Error> {
+        let since = self.change(|_, now| now) + SILENT_AFTER + EVERY.as_micros() as u64;
+        let wait = async {
+            while self.change(|state, _| state.holder.stands_by() && state.holder_heard < since) {
+                sleep(EVERY / 10).await;
+            }
+        };
+        timeout(TO_HAND_OVER, wait).await.map_err(|_| {
+            crate::Error::Refused(format!(
+                "this stood by for another `follow`, and could neither hear that nor take over. If that has fallen silent too, \
+                 the source takes no writes. {TO_RESUME}"
+            ))
+        })
+    }
+
     /// Ends the signs, and lets the source go on without them. It fails if that may now stop.
     pub async fn end(&self) -> Result<(), crate::Error> {
-        let (farewell, is_given_up) = self.change(|state, now| {
+        let (before, farewell, is_given_up) = self.change(|state, now| {
+            let before = state.holder.clone();
             state.has_ended = true;
             state.holder.leave(now);
-            (state.farewell.clone(), state.holder.report().is_some())
+            (before, state.farewell.clone(), state.holder.report().is_some())
         });
         if !is_given_up && farewell.say(&self.0.source).await {
-            return Ok(());
+            // A farewell ends no doubt.
+            let is_late = before.is_missed_at(self.change(|_, now| now) + TO_HEED.as_micros() as u64);
+            if !is_late || self.is_source_sure().await {
+                return Ok(());
+            }
         }
-        Err(crate::Error::Refused(
-            "the source could not be told that this has ended, and so takes no writes from 10 s after it last heard it. Start \
-             `pagefold follow` again, or run `pagefold promote --follower-was-not-promoted` on the source"
-                .into(),
-        ))
+        Err(crate::Error::Refused(format!(
+            "the source could not be told that this has ended, and so takes no writes from 10 s after it last heard it. {TO_RESUME}"
+        )))
+    }
+
+    async fn is_source_sure(&self) -> bool {
+        sleep(TO_HEED).await;
+        matches!(
+            timeout(TO_HAND_OVER, self.0.source.ask(Request::Heads)).await,
+            Ok(Ok(Answer::Heads(_, None)))
+        )
     }
 
     /// Ends the signs with no farewell, since the follower has been promoted.
@@ -235,7 +272,11 @@ impl Hold {
                     after = Some(status.moment);
                     (needs_pledge, self.change(|state, _| state.is_settled()))
                 }
-                Err(ClientError::Invalid(_)) => (true, true),
+                Err(ClientError::Invalid(_)) => {
+                    // A source that has gone back to 0.2.0 heeds no term, so none may be attested.
+                    self.change(|state, _| state.holder = Holder::default());
+                    (true, true)
+                }
                 _ => (false, true),
             };
             if needs_pledge && self.expect_pledge(&server) {
@@ -275,6 +316,9 @@ impl Hold {
             } else if status.is_heard {
                 state.wanted_since = None;
             }
+            if status.is_heard {
+                state.holder_heard = now;
+            }
             if status.is_paired {
                 state.uninformed.as_mut().map(|it| it.remove(server));
             }
@@ -282,6 +326,10 @@ impl Hold {
             if in_force(status.tenure).is_some() {
                 state.bound.insert(server.into(), status.moment.run);
                 state.pledged.remove(server);
+                // The term has taken the place of all pledges.
+                if status.is_everywhere && !std::mem::take(&mut state.farewell.pledged).is_empty() {
+                    state.survivor.expect(&state.farewell);
+                }
                 return false;
             }
             !status.takes_terms || state.wanted_since.is_some_and(|it| it.elapsed() > TO_GET_TERM)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagefold_protocol::region::terms::{GOOD_FOR, KnownTerm, Tenure, TermStatus, in_force};
+use pagefold_protocol::region::terms::{GOOD_FOR, KnownTerm, Tenure, Term, TermStatus, in_force};
 use pagefold_protocol::region::{Answer, Doubt, Request};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use tokio::time::sleep;
@@ -21,6 +21,8 @@ pub struct TermProgress {
     stored: Option<Tenure>,
     /// The newest that it has seen in every group.
     everywhere: Option<Tenure>,
+    /// When it was last told to end one.
+    told_to_end: Option<u64>,
 }
 
 impl Region {
@@ -33,7 +35,7 @@ impl Region {
                 Some(Answer::Done)
             }
             Request::EndTerm(term) if newest.is_some_and(|it| it.holder == term.holder) => {
-                self.learn_term(Some(Tenure { term: *term, has_ended: true }));
+                self.end_term(*term);
                 Some(self.term_status(true, run))
             }
             _ => None,
@@ -61,7 +63,9 @@ impl Region {
                 is_paired
             }
             Request::EndTerm(term) => {
-                self.learn_term(may_store.then_some(Tenure { term: *term, has_ended: true }));
+                if may_store {
+                    self.end_term(*term);
+                }
                 follower.is_some()
             }
             _ => return None,
@@ -97,12 +101,22 @@ impl Region {
         self.terms.lock().known.newest()
     }
 
-    /// Whether the source has stopped for want of signs, or soon will.
+    /// Whether the source has stopped for want of signs, or soon will. A store that was lost or put back may lack the term in
+    /// force, so only an end that this server has just been told of says that there is none.
     pub(super) fn misses_holder(&self) -> bool {
-        let (known, now) = (&self.terms.lock().known, self.guard.now());
-        in_force(known.newest()).is_some()
-            && !known.is_heard(now)
-            && !self.guard.is_sure_at(now + GOOD_FOR / 2)
+        let may_have_term = self.ties.lock().follower.is_some() && self.takes_terms();
+        let (terms, now) = (self.terms.lock(), self.guard.now());
+        let may_have_lost_term = may_have_term && terms.told_to_end.is_none_or(|told| now > told + GOOD_FOR);
+        let is_stopping = match in_force(terms.known.newest()) {
+            Some(_) => !self.guard.is_sure_at(now + GOOD_FOR / 2),
+            None => may_have_lost_term && !self.guard.is_sure(),
+        };
+        is_stopping && !terms.known.is_heard(now)
+    }
+
+    fn end_term(&self, term: Term) {
+        self.learn_term(Some(Tenure { term, has_ended: true }));
+        self.terms.lock().told_to_end = Some(self.guard.now());
     }
 
     fn learn_term(&self, tenure: Option<Tenure>) {

@@ -75,7 +75,9 @@ pub fn run(Args { from, replace_diverged, rejoin, json, survivor }: Args) -> Res
         let stopped = stop_signal()?;
         let outcome = tokio::select! {
             outcome = follow(pair, hold.clone(), [from, own], show_some) => outcome,
-            () = stopped => return Ok(hold.end().await?),
+            handed_over = async { stopped.await; hold.hand_over().await } => {
+                return Ok(hold.end().await.and(handed_over)?);
+            }
         };
         if let Err(error) = hold.end().await {
             output::warn(&[error.to_string()]);

@@ -1,6 +1,6 @@
 //! The part of `pagefold follow`.
 
-use super::{GOOD_FOR, Report, Tenure, Term, TermStatus};
+use super::{GOOD_FOR, Report, Tenure, Term, TermStatus, in_force};
 
 /// The tenth is for clocks that run at different rates.
 const GIVE_UP_AFTER: u64 = GOOD_FOR + GOOD_FOR / 10;
@@ -15,6 +15,8 @@ pub struct Holder {
     answered: u64,
     /// The newest that any has shown.
     tenure: Option<Tenure>,
+    /// One that the follower has lost with its commit store. It is signed until there is another.
+    forgotten: Option<Term>,
     stands_by_until: u64,
     rests_until: u64,
 }
@@ -44,6 +46,16 @@ impl Holder {
     /// Whether the source stops if this falls silent.
     pub fn has_bound_source(&self) -> bool {
         matches!(self.state, State::Stored(_))
+    }
+
+    /// Whether the source, when last heard, needed the signs of another holder.
+    pub fn stands_by(&self) -> bool {
+        self.report().is_none() && in_force(self.tenure).is_some_and(|it| Some(it) != self.farewell())
+    }
+
+    /// Whether it holds a term, and the source may have stopped by this time for want of signs.
+    pub fn is_missed_at(&self, time: u64) -> bool {
+        self.term().is_some() && time > self.answered + GOOD_FOR
     }
 
     /// What to tell the follower.
@@ -80,11 +92,11 @@ impl Holder {
             _ => {}
         }
         let is_vacant = now >= self.stands_by_until || self.tenure.is_some_and(|it| it.has_ended);
-        self.term().is_none()
-            && status.is_paired
-            && status.takes_terms
-            && is_vacant
-            && now >= self.rests_until
+        let needs_term = match self.term() {
+            Some(term) => self.forgotten == Some(term),
+            None => is_vacant && now >= self.rests_until,
+        };
+        needs_term && status.is_paired && status.takes_terms
     }
 
     /// Takes a term that the follower has issued to it.
@@ -94,7 +106,9 @@ impl Holder {
 
     /// Takes note of the follower's `newest` term, as it was after the report on one.
     pub fn hear_follower(&mut self, reported: Term, newest: Option<Term>, now: u64) {
-        if self.term() == Some(reported) && newest != Some(reported) {
+        if newest.is_none() {
+            self.forgotten = Some(reported);
+        } else if self.term() == Some(reported) && newest != Some(reported) {
             self.leave(now);
         }
     }
