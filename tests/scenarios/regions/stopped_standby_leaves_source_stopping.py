@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""The first of two `follow`s loses the source, and the other gets SIGTERM a second later. It must leave the source running, or fail.
+"""The first of two `follow`s loses the source, and the other gets SIGTERM a second later.
+It must leave the source running, or fail.
 
 See journal/bugs/stopped-standby-leaves-source-stopping.md. Control: the signal comes once it has taken over.
 """
