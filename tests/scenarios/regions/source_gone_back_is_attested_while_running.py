@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A lone source is upgraded, and goes back to the previous release from a copy of its folder, as docs/deploy.md allows. A `follow`
-that has met it since must not attest that it has stopped, while another keeps it going with pledges.
+"""A lone source is upgraded, and goes back to the previous release from a copy of its folder, as docs/deploy.md allows.
+A `follow` that has met it since must not attest that it has stopped, while another keeps it going with pledges.
 
 See journal/bugs/source-gone-back-is-attested-while-running.md. Control: the source restarts with this release.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A copy of etcd on new disks drops a database, and runs `drop --forever` after its window. That must delete no pack, since the
-database is live in the original.
+"""A copy of etcd on new disks drops a database, and runs `drop --forever` after its window.
+That must delete no pack, since the database is live in the original.
 
 See journal/bugs/copy-ends-expired-drop.md. Control: the copy runs only the plain drop.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A copy of etcd on new disks forks a database, deletes its rows, drops it, and purges the fork. That must delete no pack of the
-dropped one, which is live in the original.
+"""A copy of etcd on new disks forks a database, deletes its rows, drops it, and purges the fork.
+That must delete no pack of the dropped one, which is live in the original.
 
 See journal/bugs/copy-purges-dropped-relative.md. Control: the copy runs no purge.
 """
