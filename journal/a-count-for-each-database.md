@@ -24,7 +24,7 @@ cluster's, and backups have no new field. Whoever adopts a checkpoint makes a ne
 - The tally is now only a witness, as an operator is: it vouches for a step that is a whole window old, and never under a hold. So a recovered database catches up with its new cluster after one window, as before.
 - A drop ends by the tally, into whose terms a copy's is put. It also ends once the date has come *and* the cluster has run for the drop's length since. So earlier outages no longer lengthen it.
 - A count that has a lead over every clock gives that up with its next manifest.
-- Until the upgrade to version 8 is complete, and in a database that has stored no manifest since, the tally counts as before. An adoption in that time always lengthens the hold. No tally is taken back any more.
+- Until the upgrade to version 8 is complete, and in a database that has stored no manifest since, the tally counts as before. An adoption in that time always lengthens the hold, and [so does a follower](bugs/follower-in-upgrade-goes-by-tally.md) whose tally is ahead of its source. No tally is taken back any more.
 
 **A wrong guess.** At first any lead of the count marked a commit as dated too early. But a server that has just started is some seconds behind the runtime, so each database created then would have been marked. Only a lead of over a minute counts now.
 

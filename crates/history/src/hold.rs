@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Timestamp, words};
 use pagefold_store::{Op, Write};
 
-use crate::clock::after;
+use crate::clock::{TOLERANCE, after};
 use crate::keys::{self, Keys};
 use crate::manifest::Manifest;
 use crate::time::SMALL_STEP;
@@ -63,7 +63,7 @@ impl History {
     }
 
     /// The same for a mirror, whose original was dropped at one time and until another. A hold keeps it for as long, and so does a
-    /// whole window from now if the original's has passed.
+    /// whole window from now if the original's has passed, or if only the tally could tell how much of that is left.
     pub fn drop_as_copy(&self, dates: Option<(Timestamp, Timestamp)>) -> Dropped {
         let (own, counted) = (self.drop_now(), self.times().believed().time());
         let by_tally = |until, longest| {
@@ -72,6 +72,9 @@ impl History {
                 .until
         };
         let given = dates.filter(|(at, until)| until > at).map(|(_, until)| until);
+        let is_unsure =
+            !self.times().has_own_count() && dates.is_some_and(|(at, _)| counted > after(at, TOLERANCE));
+        let given = given.max(own.until.filter(|_| is_unsure));
         let until = by_tally(given, self.retention()).or(own.until).max(by_tally(self.hold(), Duration::MAX));
         Dropped { at: dates.map_or(own.at, |(at, _)| at), until }
     }

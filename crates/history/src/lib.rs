@@ -16,6 +16,7 @@
 //! [`Versions`] reads all of this. A [`History`] is the owner's, and changes it. A [`Follower`] replays what another
 //! server changes. Each of the two has a `Versions`. A history's rarer work is reached by subject, as in [`History::times`].
 
+mod ages;
 mod archive;
 mod cache;
 mod cells;

@@ -6,7 +6,8 @@ use std::time::Duration;
 use pagefold_format::{Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{Count, Reading, SKEW, after, micros};
+use crate::ages::Ages;
+use crate::clock::{Count, Reading, SKEW, TOLERANCE, after, micros};
 use crate::extras::Backdated;
 use crate::lived::{Lived, MOST_BEHIND};
 use crate::manifest::Manifest;
@@ -23,6 +24,8 @@ const MIN_RETENTION: Duration = Duration::from_secs(1);
 pub(crate) const SMALL_STEP: Duration = Duration::from_secs(300);
 /// An owner whose clock is behind dates its first commit up to this many microseconds later than it has to.
 const MOST_SCATTER: u64 = 100_000;
+/// The most that a commit of unknown age is taken to have waited for its fold.
+const UNKNOWN_AGE: Duration = Duration::from_secs(45);
 /// How long a question about the present waits for commits that are on their way to the log.
 const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
@@ -132,6 +135,7 @@ pub(crate) struct Timeline {
     /// In a mirror, the time up to which this owner has heard that it has every commit.
     pub mirrored_through: Timestamp,
     limit: Option<TimeLimit>,
+    pub ages: Ages,
 }
 
 impl Timeline {
@@ -140,8 +144,9 @@ impl Timeline {
         let (spent, mut believed) = (manifest.closed_time.max(head.time), manifest.believed);
         let (vouched, clock) = (Timestamp::default(), &archive.options.clock);
         // The manifest may have been saved before these were dated.
-        if let Some(first) = memtable.commits(manifest.folded.version, head.version).next() {
-            believed.limit_step(first.commit.time, Duration::ZERO);
+        let first = memtable.commits(manifest.folded.version, head.version).next().map(|it| it.commit.time);
+        if let Some(first) = first {
+            believed.limit_step(first, Duration::ZERO);
         }
         let mut lived = manifest.extras.lived;
         believed.advance(lived.as_mut(), archive.trusted_clock(), vouched, manifest.retention);
@@ -170,8 +175,17 @@ impl Timeline {
             disputed_until: Timestamp(0),
             mirrored_through: Timestamp(0),
             limit: None,
+            ages: Ages::new(head.version, dated, Duration::ZERO, &**clock),
         };
         timeline.look(&archive.trusted_clock().read(), believed.time);
+        // Commits whose dates are in doubt may have waited for any time, so their fold is due.
+        let is_ahead = head.time > after(dated.now(&**clock), SKEW);
+        let doubted =
+            timeline.steps.doubts().chain(manifest.extras.misdated.iter().copied()).map(|it| it.until).max();
+        if first.is_some() && (is_ahead || doubted >= first) {
+            let presumed = archive.options.fold_after.min(UNKNOWN_AGE);
+            timeline.ages = Ages::new(head.version, dated, presumed, &**clock);
+        }
         timeline
     }
 
@@ -206,6 +220,7 @@ impl Times<'_> {
         if timeline.stamped == self.0.inherited && timeline.spent > after(date, SKEW) {
             timeline.spent.0 += fastrand::u64(1..MOST_SCATTER);
         }
+        timeline.ages.note(version, clock);
         (timeline.stamped, timeline.dated) = (version, Count::new(date, clock));
         let (dated, elapsed) = (timeline.spent, clock.steady().saturating_sub(timeline.believed_at));
         timeline.believed.limit_step(dated, elapsed);
@@ -234,7 +249,15 @@ impl Times<'_> {
     /// For a mirror's head, which its source has dated.
     pub(crate) fn note_dated(self, head: &Commit) {
         let mut timeline = self.0.timeline.lock();
+        let first = timeline.stamped.next();
+        timeline.ages.note(first, &*self.0.archive.options.clock);
         (timeline.spent, timeline.stamped) = (timeline.spent.max(head.time), head.version);
+    }
+
+    /// Notes that a checkpoint has the commits up to a version, so that their ages no longer matter.
+    pub(crate) fn note_stored(self, version: Version) {
+        let Timeline { ages, stamped, .. } = &mut *self.0.timeline.lock();
+        ages.forget_through(version, *stamped);
     }
 
     /// As [`Self::spend`], unless the date goes back by much before the next commit.
@@ -330,19 +353,33 @@ impl Times<'_> {
     }
 
     /// In a mirror, goes by its source's, which dates the commits and the holds.
-    pub(crate) fn take_count(self, (time, backdated): (Timestamp, Option<Backdated>)) {
+    ///
+    /// In the middle of an upgrade it has to go by the tally. It then returns how far that is ahead, and notes the commits as
+    /// dated too early by as much.
+    pub(crate) fn take_count(self, (time, mut backdated): (Timestamp, Option<Backdated>)) -> Duration {
+        let (own, mut lead) = (self.believed().time, Duration::ZERO);
         let (trusted_clock, mut timeline) = (self.0.archive.trusted_clock(), self.0.timeline.lock());
         let steady = self.0.archive.options.clock.steady();
         if let Some(at) = trusted_clock.runtime() {
             timeline.lived = Some(Lived { time, at });
             (timeline.believed, timeline.believed_at) =
                 (Believed::new(time.min(trusted_clock.earliest())), steady);
+        } else if own > after(time, TOLERANCE) {
+            let dated = Timestamp(time.0.saturating_sub(backdated.map_or(0, |it| it.by)));
+            backdated = Some(Backdated::new(backdated, dated, own));
+            lead = Duration::from_micros(own.0 - time.0);
         }
         if let Some(all) =
             backdated.map(|it| it.and(timeline.backdated)).filter(|it| Some(*it) != timeline.backdated)
         {
             (timeline.backdated, timeline.backdated_at) = (Some(all), steady);
         }
+        lead
+    }
+
+    /// Whether the database has a count of its own, and does not go by its cluster's tally.
+    pub(crate) fn has_own_count(self) -> bool {
+        self.0.timeline.lock().lived.is_some()
     }
 
     /// Writes the count into a manifest. What may be dated too early is noted until it has left the window by any account.
@@ -487,7 +524,12 @@ impl Times<'_> {
         let (date, now) = (trusted_clock.date(), trusted_clock.date_before_jumps());
         let now = now.min(self.steps(believed).before_steps(date));
         let counted = now.clamp(believed, after(believed, SMALL_STEP)).min(date);
-        let mut start = self.less_backdating(counted);
+        // This cluster's date says nothing of the age of another's commits.
+        let mut start = self.less_backdating(if self.has_copied_commits(believed) {
+            counted.min(believed)
+        } else {
+            counted
+        });
         if !allows_for_backdating {
             start = start.max(now.min(counted));
         }
@@ -500,6 +542,13 @@ impl Times<'_> {
             .await?
             .unwrap_or_else(|| self.0.manifest().gc_horizon);
         Ok((start.max(gc_horizon.time), date.max(self.0.timeline.lock().spent)))
+    }
+
+    /// Whether the window that ends `now` has commits that another cluster may have dated.
+    fn has_copied_commits(self, now: Timestamp) -> bool {
+        let Manifest { retention, extras, .. } = &*self.0.manifest();
+        let mirrored = extras.mirror.map(|it| if it.last.is_none() { now } else { it.through });
+        mirrored.max(extras.gaps.last().map(|it| it.through)).is_some_and(|it| after(it, *retention) > now)
     }
 
     /// Collection need not keep what was superseded at or before this time.

@@ -300,6 +300,7 @@ impl Archive {
         let held = extras.hold.filter(|until| *until > time).map(|it| Duration::from_micros(it.0 - time.0));
         extras.dropped =
             extras.dropped.map(|it| it.by_tally(time, now, held.unwrap_or_default().max(*retention)));
+        extras.dropped_at = extras.dropped.and(clock.runtime());
         extras.lived = clock.runtime().map(|at| Lived { time, at });
         if let Some(mut lived) = extras.lived {
             *believed = Believed::new(time);

@@ -177,6 +177,7 @@ impl Checkpoints<'_> {
         }
         *checkpointer.stored.lock() = Some(outline);
         *checkpointer.covered.lock() = (checkpoint.head().time, checkpoint.head().version);
+        self.0.times().note_stored(checkpoint.head().version);
         folder.trim(store).await
     }
 
@@ -229,11 +230,18 @@ impl Checkpoints<'_> {
         };
         let state = self.0.versions.state.read();
         let oldest = match state.memtable.covers(version) {
-            true => state.memtable.commits(version, state.head.version).next().map(|each| each.commit.time),
-            false => Some(time),
+            true => state
+                .memtable
+                .commits(version, state.head.version)
+                .next()
+                .map(|it| (it.commit.version, it.commit.time)),
+            false => Some((version.next(), time)),
         };
+        drop(state);
+        let Some((oldest, dated)) = oldest else { return Duration::ZERO };
+        let counted = self.0.timeline.lock().ages.of(oldest, dated, &*self.0.archive.options.clock);
         let now = self.0.archive.trusted_clock().date();
-        Duration::from_micros(oldest.map_or(0, |oldest| now.0.saturating_sub(oldest.0)))
+        Duration::from_micros(now.0.saturating_sub(dated.0)).max(counted)
     }
 
     /// How long the checkpoint's newest commit has stayed the newest. It holds only if nobody had taken over by

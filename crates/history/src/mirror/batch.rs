@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Mirroring;
+use crate::clock::{TOLERANCE, after};
 use crate::extras::{Backdated, Rules};
 use crate::manifest::Manifest;
 use crate::misdating::Misdated;
@@ -121,6 +122,13 @@ impl Policy {
             .flat_map(|it| it.doubts_of_commits(folded.time, false))
             .for_each(|it| it.add_to(&mut misdated));
         Self { retention: *retention, hold, settings: settings.clone(), misdated }
+    }
+
+    /// Has a hold that still runs by the source's `count` last as long in a mirror whose count has a `lead` over that.
+    pub fn put_off_hold(&mut self, count: Timestamp, lead: Duration, own: &Self) {
+        let moved = self.hold.filter(|until| *until > count).map(|until| after(until, lead));
+        // The lead varies a little from batch to batch, which is not worth a manifest.
+        self.hold = self.hold.max(moved.filter(|it| own.hold.is_none_or(|own| *it > after(own, TOLERANCE))));
     }
 
     /// What a mirror that has `own` makes of this. A hold only grows, and so do the times that are in doubt.

@@ -53,8 +53,10 @@ impl History {
             }
         }
         if sequence >= intake.sequence {
-            count.into_iter().for_each(|count| self.times().take_count(count));
-            let own = Policy::of(&self.manifest());
+            let (own, mut policy) = (Policy::of(&self.manifest()), policy);
+            if let Some(count) = count {
+                policy.put_off_hold(count.0, self.times().take_count(count), &own);
+            }
             if let Some(policy) = Some(policy.over(&own)).filter(|new| *new != own) {
                 self.publish(|manifest| policy.put_in(manifest)).await?;
             }

@@ -124,3 +124,23 @@ async fn a_prover_that_must_read_the_packs_slows_commits_and_what_it_has_proved_
         db.check_proof(Version(version)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_step_back_of_the_date_hides_no_lag_from_an_owner_or_its_successor() {
+    for seconds in [20, 100, 3600, 40 * 86400] {
+        let world = World::new();
+        let mut db = create(&world).await;
+        db.load(10).await;
+        db.history.collect_now().await.unwrap();
+        world.clock.pass(Duration::from_secs(100));
+        db.edit([1]).await;
+        world.clock.jump(-seconds * 1_000_000);
+        world.clock.pass(Duration::from_secs(40));
+        db.edit([2]).await;
+        assert_eq!(db.history.checkpoints().recovery_lag(), Duration::from_secs(39), "{seconds} s");
+        take_over(&world, &mut db).await;
+        assert!(db.history.checkpoints().recovery_lag() >= Duration::from_secs(39), "{seconds} s");
+        db.history.collect_now().await.unwrap();
+        assert_eq!(db.history.checkpoints().recovery_lag(), Duration::ZERO);
+    }
+}
