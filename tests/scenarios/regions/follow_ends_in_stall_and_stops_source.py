@@ -13,7 +13,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig.by_url import elsewhere, follow, serve
-from rig.processes import kill
 from rig.programs import free_address
 from rig.regions import caught_up, make
 from rig.script import CONTROL, give_up, verdict
@@ -24,14 +23,17 @@ for number, source in enumerate(sources):
     followings.append(follow(source.url, serve(f"follower{number}", free_address()).url, "--json"))
     caught_up(followings[-1]) or give_up(followings[-1].said())
 time.sleep(1)
+began = time.monotonic()
 for source in sources:
     source.send_signal(signal.SIGSTOP)
 time.sleep(3.5 if CONTROL else 8)
+# Waiting for each to end would lengthen the stall, and one of 10 s rightly stops a source.
 for following in followings:
-    kill(following)
+    following.send_signal(signal.SIGKILL)
 time.sleep(0.5)
 for source in sources:
     source.send_signal(signal.SIGCONT)
+stall = time.monotonic() - began
 time.sleep(14)
 answers = list(ThreadPoolExecutor(4).map(lambda it: elsewhere(it.url, "shop", "INSERT INTO t VALUES (2)"), sources))
-verdict(any(answers), f"14 s later the sources answer a write with {answers}")
+verdict(any(answers), f"14 s after a stall of {stall:.1f} s the sources answer a write with {answers}")
