@@ -4,8 +4,10 @@ Django renames only those of its settings. Any other name that the backend is th
 temporary file that begins as a copy of its alias's test database.
 """
 
+import atexit
 import hashlib
 import os
+import shutil
 import sqlite3
 import sys
 import tempfile
@@ -40,8 +42,10 @@ _copying = threading.Lock()
 
 
 @cache
-def _scratch() -> tempfile.TemporaryDirectory[str]:
-    return tempfile.TemporaryDirectory(prefix="pagefold-tests-")
+def _scratch() -> str:
+    folder = tempfile.mkdtemp(prefix="pagefold-tests-")
+    atexit.register(shutil.rmtree, folder, ignore_errors=True)
+    return folder
 
 
 def _file(folder: str, *names: str) -> Path:
@@ -82,7 +86,7 @@ def uri(connection: Any) -> str:
     if own := next((it for it in known if it.name == name), None):
         return own.uri
     model = _by_alias.get(connection.alias) or _by_alias.get("default")
-    file = _file(known[0].folder if known else _scratch().name, known[0].name if known else "", name)
+    file = _file(known[0].folder if known else _scratch(), known[0].name if known else "", name)
     with _copying:
         if model and not file.exists():
             _copy(model.uri, file.with_suffix(".part").as_uri())
@@ -98,6 +102,7 @@ class DatabaseCreation(BaseDatabaseCreation):
 
     connection: Any
     _get_test_db_name: Callable[[], str]
+    _created: _TestDatabase | None = None
 
     def _create_test_db(self, verbosity: int, autoclobber: bool, keepdb: bool = False) -> str:
         name, settings = self._get_test_db_name(), self.connection.settings_dict["TEST"]
@@ -106,12 +111,12 @@ class DatabaseCreation(BaseDatabaseCreation):
             raise ImproperlyConfigured(f"the token does not cover {name}, which the settings name as the database for tests")
         if is_file and verbosity:
             self.log(f"The token does not cover {name}, so the tests run on a temporary file.")
-        settings[_KEY] = tempfile.mkdtemp(dir=_scratch().name), is_file
+        settings[_KEY] = tempfile.mkdtemp(dir=_scratch()), is_file
         if not keepdb:
             if not (autoclobber or self._is_empty(name) or input(f"Type 'yes' to empty {name}: ") == "yes"):
                 raise SystemExit("Tests cancelled.")
             _copy(":memory:", self._find(name).uri)
-        _by_alias[self.connection.alias] = self._find(name)
+        self._created = _by_alias[self.connection.alias] = self._find(name)
         return name
 
     def _clone_test_db(self, suffix: str, verbosity: int, keepdb: bool = False) -> None:
@@ -131,7 +136,8 @@ class DatabaseCreation(BaseDatabaseCreation):
         self, old_database_name: str | None = None, verbosity: int = 1, keepdb: bool = False, suffix: str | None = None
     ) -> None:
         super().destroy_test_db(old_database_name, verbosity, keepdb, suffix)
-        if suffix is None:
+        # A copy of the connection has its alias too, and must not end the run for it.
+        if suffix is None and _by_alias.get(self.connection.alias) is self._created:
             _by_alias.pop(self.connection.alias, None)
 
     def _find(self, name: str) -> _TestDatabase:
