@@ -46,6 +46,7 @@ What *stands* fails the next use once, unless a `ROLLBACK` or `PRAGMA pagefold_e
 | Have a `BEGIN` end the failure with a plain `ROLLBACK` before it. | **Wrong.** SQLite keeps the snapshot while any statement runs, and the `BEGIN` counts. The next two commits lost to the old conflict. It is now repeated as it ends. |
 | Let that `BEGIN` run first, on the old snapshot. | **Wrong** for one that opens the file: the fault check had `BEGIN IMMEDIATE` busy, with the transaction gone. In full mode it now does nothing until it is repeated. |
 | Have every `BEGIN` end it. | **Wrong** for sqlite-jdbc, which sends one after each statement to look for a transaction. That one is known by its text and by having run before. |
+| Have every other `BEGIN` end it. | **Wrong** in Node, where [the handler that heard need not be the owner](bugs/begin-of-another-handler-hides-outage.md). There it ends only a transaction that has had its `COMMIT`. |
 | End the transaction at a second `COMMIT`, which would free `executescript`. | Not built. A loop that repeats `commit()` would succeed at its third try. |
 
 No cure reaches Laravel on PHP 8.2, since PDO sends no `BEGIN` after a failed `COMMIT` (`programs/pdo_begins_nothing_after_failed_commit`).

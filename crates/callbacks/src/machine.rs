@@ -273,6 +273,11 @@ impl<H: HostView> Machine<H> {
         self.abort.is_standing_in() && !host.autocommit()
     }
 
+    /// Whether the open transaction has had no `COMMIT` or `ROLLBACK`. Only by those is its owner sure to hear of a failure.
+    pub fn awaits_its_owner(&self) -> bool {
+        self.nesting.has_opened()
+    }
+
     /// Whether to end a failed transaction before a `BEGIN`, which shows that the application is done with it. Or before a
     /// `ROLLBACK TO` that might not find its savepoint, and is then a late one.
     pub fn ends_before(&self, host: &H, statement: H::Statement<'_>) -> bool {

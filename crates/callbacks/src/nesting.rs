@@ -113,7 +113,8 @@ impl Nesting {
         self.in_stand_in = stand_in.and_then(HostView::savepoints).map_or(0, |it| it.names.len());
     }
 
-    fn has_opened(&self) -> bool {
+    /// Whether the application has begun a transaction, and has yet to try to end it.
+    pub fn has_opened(&self) -> bool {
         matches!(self.opening, Opening::Begin | Opening::Other { .. })
     }
 

@@ -24,14 +24,28 @@ impl Database {
         self.stop(statement, error)
     }
 
-    /// Whether an event is that of a `BEGIN` by which a driver only looks for a transaction. It must end no failed one.
+    /// Whether an event is that of a `BEGIN` which must end no failed transaction, and is refused as inside a sound one.
+    ///
+    /// A driver may only be looking for a transaction. And Node's handlers share a connection, so the one that was told of
+    /// the failure need not be the transaction's owner.
     pub fn is_probe(&mut self, event: Event, statement: Statement<'_>) -> bool {
         if event == Event::End {
-            return self.probe.take_if(|id| *id == statement.id()).is_some();
+            let was_probe = self.probe.take_if(|id| *id == statement.id()).is_some();
+            if was_probe && statement.writes() {
+                statement.set_failure(None);
+            }
+            return was_probe;
         }
+        let may_be_anothers = || statement.begins() && runtime::is_node() && self.machine.awaits_its_owner();
+        // One that opened the file would fail there, and SQLite might then roll back.
+        let is_harmless =
+            |host: Host| !statement.writes() || host.is_heard() && statement.set_failure(Some(ffi::ERROR));
         let is_probe = self.machine.has_failed()
-            && self.host.is_some_and(|host| !host.autocommit())
-            && self.writer_rule.habit.is_probed_by(statement);
+            && self.host.is_some_and(|host| {
+                !host.autocommit()
+                    && (self.writer_rule.habit.is_probed_by(statement)
+                        || may_be_anothers() && is_harmless(host))
+            });
         self.probe = is_probe.then(|| statement.id());
         is_probe
     }
