@@ -44,7 +44,7 @@ fn write_after_silent_rollback(attempt: &Attempt) -> Option<String> {
 /// A transaction that has written may end only at the application's wish, or with an error that says so. A busy error
 /// doesn't: it invites a retry of the one call. The statements after it would then each commit by themselves, and
 /// drivers such as Python's report success from a `commit()` that finds no transaction. A new `BEGIN` is such a wish only
-/// after a call of that transaction has failed, and not for a constraint.
+/// after the application has been told of a failure in that transaction, not for a constraint, and no write has succeeded since.
 fn unheard_rollbacks(session: &Session) -> Vec<String> {
     let (mut violations, mut was_open, mut has_written) = (Vec::new(), false, false);
     let mut has_failed = false;
@@ -65,8 +65,8 @@ fn unheard_rollbacks(session: &Session) -> Vec<String> {
         }
         was_open = exchange.left_open();
         has_written &= was_open && !began_anew;
-        has_failed |= output.failure().is_some_and(|error| !error.is(SQLITE_CONSTRAINT));
-        has_failed &= was_open && !began_anew;
+        has_failed |= output.error.as_ref().is_some_and(|error| !error.is(SQLITE_CONSTRAINT));
+        has_failed &= was_open && !began_anew && !exchange.seemed_to_write();
     }
     violations
 }
