@@ -20,8 +20,8 @@ Each figure is one run of a debug build, on 32 cores that others shared. The loa
 changes, or for a second. Nobody gets an answer that was asked for before they came. The funnel reads the page of metrics once for each connection, and hands out the three lines that servers need.
 Surveys, the vigil and the look at the quota all go that way. The funnel of 0.2.0 declines, and the server then asks the member as before.
 
-**The vigil still fails closed.** It already allowed for a proxy that outlasts the members, and the funnel is one. So the same two proofs apply: no election, or the same start of the process.
-It now tells a silent connection from one that has ended, and dials again only after 10 s, unless its answer is needed at once.
+**The vigil asks the funnel,** which must always name the same start of the member's process. We first took "no election" for a proof too, as with any proxy, and [that was wrong](bugs/funnel-hides-etcd-put-back.md).
+It now tells a silent connection from one that has ended, and dials again only after 10 s, unless its answer is needed at once. If the funnel is silent then, [it dials the member](bugs/paused-supervisor-stops-creation.md). The figures here are from before these two fixes.
 
 **Late is relative.** A call is late once it has taken twice as long as the slowest that was lately answered, up to 640 ms. A funnel is given up only if it is twenty times slower than its member.
 

@@ -172,6 +172,11 @@ async fn an_election_costs_a_member_no_page_of_metrics_and_a_restart_is_still_a_
     member.started.fetch_add(1, SeqCst);
     member.restarted.notify_waiters();
     assert_eq!(look().await, [2; 20]);
+
+    // A copy that is put back can come to the same term.
+    member.started.fetch_add(1, SeqCst);
+    member.restarted.notify_waiters();
+    assert_eq!(look().await, [3; 20]);
 }
 
 #[tokio::test]

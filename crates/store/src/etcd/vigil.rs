@@ -4,7 +4,8 @@
 //! which outlasts the members, whatever its address. So the group must have had no election either, or the member's metrics must
 //! show that it is still the same process.
 //!
-//! A member's funnel is such a proxy, and is asked in its place. One that is only slow is not dialled again for a while.
+//! A member's funnel is such a proxy, and is asked in its place. It must always name the same process, since a copy can come to
+//! the same term. One that is only slow is not dialled again for a while, and is then passed over.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -101,7 +102,7 @@ impl Connection {
     async fn make(channel: Arc<Channel>) -> Option<Self> {
         let mut informant = Informant { is_funnel: channel.entrance.is_some(), channel };
         let mut first = informant.progress(TO_CONNECT, false).await;
-        if informant.is_funnel && matches!(first, Err(Silence::ForGood)) {
+        if informant.is_funnel && !first.as_ref().is_ok_and(|it| it.process.is_some()) {
             informant.is_funnel = false;
             first = informant.progress(TO_CONNECT, false).await;
         }
@@ -115,10 +116,11 @@ impl Connection {
         let now = self.informant.progress(limit, is_unhurried).await?;
         let is_same_process =
             async || Ok(last.process.is_some() && self.informant.process(now, limit).await? == last.process);
-        if !now.goes_on_from(last) && !is_same_process().await? {
+        let needs_same_process = self.informant.is_funnel || !now.goes_on_from(last);
+        if needs_same_process && !is_same_process().await? {
             return Err(Silence::ForGood);
         }
-        *self.last.lock() = Progress { process: now.process.or(last.process), ..now };
+        *self.last.lock() = Progress { process: last.process, ..now };
         *self.renewed.lock() = Instant::now();
         Ok(())
     }

@@ -1,0 +1,12 @@
+# A setting can come after its command has failed, if the pack store stalls (open)
+
+**Found by** an independent tester of the fix for late settings. 0.2.0 has it too.
+
+**How it showed.** `set ids loose --exact` lost its connection while the pack store stalled. `info` showed the old setting, and later the new one.
+
+**Cause.** `set_exact_tables` in `server/src/owner/exact_tables.rs` reads the schema after the last look at the request's expiry, and `settle_settings` waits only for a write of the manifest that has begun.
+By the code, `retention` to a shorter window has a like wait, which nobody has reproduced.
+
+**Attempts.** None: it was found too late for this release. The expiry would have to be looked at after the last wait.
+
+**Test.** `tenants/setting_comes_after_stalled_pack_store`, which is expected to fail.

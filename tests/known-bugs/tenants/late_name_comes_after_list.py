@@ -1,0 +1,75 @@
+#!/usr/bin/python3
+"""A name that `list` lacks after its `create` gave up still appears later.
+
+Cause: `list` does not read the notes of server/src/naming/coming.rs.
+
+Control: the stalled write never arrives.
+"""
+
+import contextlib
+import json
+import socket
+import time
+
+from rig import programs
+from rig.by_url import pf, serve, write
+from rig.etcd import etcd
+from rig.script import CONTROL, TMP, in_thread, need, verdict, wait_for
+
+store, listener = etcd("etcd"), socket.create_server(("127.0.0.1", 0))
+# The first write that has all of these bytes stalls its link.
+marks, held, links = [], [], []
+
+
+def forward(source, sink, is_request):
+    with contextlib.suppress(OSError):
+        while data := source.recv(1 << 16):
+            if is_request and marks and all(it in data for it in marks):
+                held.append((sink, data))
+                links.append(source)
+                return
+            with contextlib.suppress(OSError):
+                sink.sendall(data)
+
+
+def accept():
+    while True:
+        near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", programs.port_of(store.url)))
+        in_thread(forward, near, far, True)
+        in_thread(forward, far, near, False)
+
+
+in_thread(accept)
+url = serve("server", "127.0.0.1:0", "--etcd", f"http://127.0.0.1:{listener.getsockname()[1]}", "--packs", TMP + "/packs").url
+write(url, "parent", "CREATE TABLE t(x)")
+CHANGES = [
+    ("create made", "made", [b"name/made", b"count/"]),
+    ("fork parent forked --same-tenant", "forked", [b"name/forked", b"count/"]),
+]
+
+
+def look(name):
+    """Nothing, if the server can't say yet."""
+    done = pf(url, "list", "--json")
+    return done.returncode == 0 and ("listed" if name in [it["name"] for it in json.loads(done.stdout)] else "missing")
+
+
+for words, name, stalling in CHANGES:
+    need(wait_for(lambda: look("parent"), 60), "the server does not serve")
+    marks.extend(stalling)
+    done = programs.pf(*words.split(), PAGEFOLD_URL=url, PAGEFOLD_TIMEOUT="2")
+    marks.clear()
+    need(held and done.returncode, f"the write was not held: {done}")
+    while links:
+        with contextlib.suppress(OSError):
+            links.pop().shutdown(socket.SHUT_RDWR)
+    found = wait_for(lambda: look(name), 60)  # noqa: B023
+    for sink, data in [] if CONTROL else held:
+        sink.sendall(data)
+    held.clear()
+    time.sleep(1)
+    # This writes the manifest.
+    wait_for(lambda: pf(url, "retention", "parent", "20d").returncode == 0, 60)
+    if (later := wait_for(lambda: look(name), 60)) != found:  # noqa: B023
+        verdict(True, f"`{words}` gave up, and what was found as {found} is now {later}")
+verdict(False, "nothing came late")
