@@ -166,7 +166,6 @@ fn what_keeps_a_connection_from_rows_is_said_once_in_the_logs_and_in_hot_and_in_
     for (cause, words) in [
         ("trace_callback", "trace callback"),
         ("cache_spill_off", "cache_spill"),
-        ("mmap_refused", "an authorizer"),
         ("attached", "is attached"),
         ("hook", "a progress handler"),
         ("internals_off", "PAGEFOLD_SQLITE_INTERNALS is off"),
@@ -189,7 +188,9 @@ fn what_keeps_a_connection_from_rows_is_said_once_in_the_logs_and_in_hot_and_in_
 #[test]
 fn nothing_is_said_of_a_connection_that_loses_nothing() {
     let rows = &["--force-rows"][..];
-    for (case, options) in [("harmless", rows), ("logged", rows), ("newer_sqlite", rows), ("alone", &[])] {
+    for (case, options) in
+        [("harmless", rows), ("no_pragmas", rows), ("logged", rows), ("newer_sqlite", rows), ("alone", &[])]
+    {
         let told = told_of(case, &[("PAGEFOLD_SQLITE_CERTIFIED", &certificate_as(3_999_000))], options);
         assert_eq!((&*told.log, &*told.causes), ("", &[][..]), "{case}");
         // A connection's first transaction after it has set a callback goes as pages.

@@ -36,7 +36,7 @@ def connect():
         db.set_trace_callback(lambda _: None)
     elif case == "cache_spill_off":
         db.execute("PRAGMA cache_spill = off")
-    elif case == "mmap_refused":
+    elif case == "no_pragmas":
         db.set_authorizer(lambda action, *_: sqlite3.SQLITE_DENY if action == sqlite3.SQLITE_PRAGMA else sqlite3.SQLITE_OK)
     elif case == "harmless":
         db.execute("PRAGMA cache_spill = true")

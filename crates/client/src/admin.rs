@@ -62,10 +62,11 @@ impl Admin {
     /// The same, but it also succeeds if a request with this nonce has made the database that has the name.
     pub fn create_with_nonce(&self, name: &Name, nonce: u64) -> Result<DatabaseId, Error> {
         let (process, request) = (self.client.process()?, Cluster::Create { name: name.clone(), nonce });
-        match process.network.ask_any(request)?.map_err(|refusal| Error::refused(refusal, name))? {
-            admin::Answer::Opened { database, .. } => Ok(database),
-            _ => Err(Error::unexpected_answer()),
-        }
+        let answer = process.network.ask_any(request)?.map_err(|refusal| Error::refused(refusal, name))?;
+        let admin::Answer::Opened { database, .. } = answer else { return Err(Error::unexpected_answer()) };
+        // Its history begins when an owner first loads it. It has been made, whatever becomes of this.
+        _ = self.expecting(name, database).info(name.as_str());
+        Ok(database)
     }
 
     /// The client that it asks through.

@@ -75,7 +75,7 @@ fn a_restarted_server_reads_its_own_disk_and_verify_does_not() {
 
 #[test]
 fn damaged_and_lost_copies_change_no_answer_and_are_made_again() {
-    let (pagefold, digest) = loaded("1GB");
+    let (mut pagefold, digest) = loaded("1GB");
     wait_until_warm(&pagefold, &digest);
     let large = copies(&pagefold).into_iter().filter(|copy| size(std::slice::from_ref(copy)) > 1_000_000);
     for (number, copy) in large.enumerate() {
@@ -90,6 +90,9 @@ fn damaged_and_lost_copies_change_no_answer_and_are_made_again() {
         fs::write(copy, bytes).unwrap();
     }
     wait_until_warm(&pagefold, &digest);
+    // The file of current pages outlasts its folder, and no copy is wanted while that answers. A restart empties it.
+    pagefold.stop();
+    pagefold.start();
     fs::remove_dir_all(pagefold.data().join("cache")).unwrap();
     wait_until_warm(&pagefold, &digest);
     pagefold.command(&["drop", "db", "--forever", "--yes"]);
