@@ -39,6 +39,9 @@ class _OnCluster:
         has_saved = self._commits() not in (self._before, None)
         if unsaved == self._number and not (has_saved or self._may_have_written()):
             return _WHOLE
+        # A commit with nothing to save has let go of what the function had read, and the open transaction may rest on that.
+        if unsaved == "false" and not has_saved and self._db.in_transaction and _locking.ask(self._db, _NUMBER) != self._number:
+            return Fate(has_saved=False, has_lost_first=True, has_lost_any=True)
         return Fate(has_saved, unsaved in (self._number, None), unsaved != "false")
 
     def _may_have_written(self) -> bool:

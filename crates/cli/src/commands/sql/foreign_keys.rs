@@ -19,6 +19,9 @@ const KEYS: &str = r#"SELECT json_group_array(json(key)) FROM (
     SELECT json_array(t.name, k."table", k.on_delete, k.on_update, group_concat(format('"%w" NOT NULL', k."from"), ' AND ')) AS key
     FROM main.sqlite_schema t, pragma_foreign_key_list(t.name, 'main') k WHERE t.type = 'table' GROUP BY t.name, k.id)"#;
 
+/// All that a statement may run besides its own text. Tables have defaults.
+const STORED_CODE: &str = "SELECT group_concat(sql, char(10)) FROM (SELECT sql FROM main.sqlite_schema UNION ALL SELECT sql FROM temp.sqlite_schema)";
+
 #[derive(Clone, serde::Deserialize)]
 struct Key {
     child: String,
@@ -151,8 +154,10 @@ impl ForeignKeys {
         if may_act && alters_rows && between - before != own {
             ensure!(!db.has_violations(), depends("it fails for a row that has no parent"));
             // The second run is the one that is saved. These would tell it from the first.
-            let tells = |word: &str| is_any(word.as_bytes(), &["returning", "changes", "total_changes"]);
-            ensure!(!text::code(sql).any(tells), depends("it may change more rows"));
+            let returns = text::code(sql).any(|word| is_any(word.as_bytes(), &["returning"]));
+            let stored = db.text(STORED_CODE).map_err(|error| explain(db, error))?;
+            let counts = asks_for_changes(sql) || asks_for_changes(&stored);
+            ensure!(!returns && !counts, depends("it may change more rows"));
             execute(db, "ROLLBACK TO pagefold_keys")?;
             db.set_last_insert_rowid(rowid);
             self.enforce(db, false)?;
@@ -235,6 +240,14 @@ impl ForeignKeys {
         self.enforce(db, false)?;
         self.check_children(db)
     }
+}
+
+/// Whether it calls `changes()` or `total_changes()`. A table of that name has something between its brackets.
+fn asks_for_changes(sql: &str) -> bool {
+    Vec::from_iter(text::code(sql)).windows(3).any(|words| {
+        let name = words[0].trim_matches(['"', '`', '[', ']']);
+        is_any(name.as_bytes(), &["changes", "total_changes"]) && words[1..] == ["(", ")"]
+    })
 }
 
 fn depends(what: &str) -> anyhow::Error {
