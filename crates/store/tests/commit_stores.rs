@@ -104,20 +104,30 @@ async fn a_funnel_merges_calls_and_each_gets_its_own_answer() {
 async fn a_funnel_that_falls_silent_is_done_without() {
     let (group, proxy) = (Supervised::start().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (store, funnel) = (group.through(&proxy.local_addr().unwrap().to_string()), group.funnel.clone());
-    let (swallowed, mut has_swallowed) = tokio::sync::oneshot::channel();
+    let (swallowed, mut has_swallowed) = tokio::sync::mpsc::unbounded_channel();
     // It carries all until it sees the key, and then nothing.
-    tokio::spawn(async move {
-        let (mut near, mut far) =
-            (proxy.accept().await.unwrap().0, TcpStream::connect(funnel).await.unwrap());
+    let carry = async |mut near: TcpStream,
+                       funnel: String,
+                       swallowed: tokio::sync::mpsc::UnboundedSender<()>| {
+        let mut far = TcpStream::connect(funnel).await.unwrap();
         let ((mut near_in, mut near_out), (mut far_in, mut far_out)) = (near.split(), far.split());
         let forward = async {
             let mut read = Vec::new();
-            while near_in.read_buf(&mut read).await.unwrap() > 0 && !read.windows(4).any(|it| it == b"mute") {
+            while near_in.read_buf(&mut read).await.is_ok_and(|length| length > 0) {
+                if read.windows(4).any(|it| it == b"mute") {
+                    _ = swallowed.send(());
+                    break;
+                }
                 far_out.write_all(&std::mem::take(&mut read)).await.unwrap();
             }
-            _ = swallowed.send(());
         };
         _ = tokio::join!(forward, tokio::io::copy(&mut far_in, &mut near_out), std::future::pending::<()>());
+    };
+    // There is a connection for each member, and only the leader's gets the write.
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(carry(proxy.accept().await.unwrap().0, funnel.clone(), swallowed.clone()));
+        }
     });
     let write =
         || store.write(vec![Write { guards: Vec::new(), ops: vec![Op::Put(bytes("mute"), bytes(""))] }]);
