@@ -255,10 +255,16 @@ impl<'a> Actor<'a> {
 
     /// It must succeed, unless it is the first to meet a transaction that has failed.
     fn write_scratch(&mut self, session: &Session) -> Option<()> {
-        let answer = session.run(&Query::plain("REPLACE INTO scratch VALUES (random() % 50)"));
+        let write = || session.run(&Query::plain("REPLACE INTO scratch VALUES (random() % 50)"));
+        let answer = write();
         if answer.error.is_none() && answer.is_in_transaction {
             return Some(());
         }
+        // The statement that meets a loss may be made busy, whatever it writes to. One that is interrupted may leave an empty
+        // transaction in place of the lost one. Neither may take a write afterwards.
+        let why = session.db.text("PRAGMA pagefold_error");
+        let has_lost = answer.is_cut_short() && answer.is_in_transaction && write().error.is_some();
+        let was_unheard = self.has_own_trace && why.contains("trace callback");
         let is_rolled_back = answer.error == Some(ffi::SQLITE_INTERRUPT) && !answer.is_in_transaction;
         let error = answer.error;
         // As for any other write: see `note`.
@@ -274,9 +280,11 @@ impl<'a> Actor<'a> {
         let is_forbidden =
             answer.error == Some(ffi::SQLITE_READONLY) && self.with_hidden_failure(session, answer).is_busy();
         assert!(
-            self.may_have_failed_unseen() && (is_rolled_back || is_forbidden)
-                || follows_rollback && is_rolled_back,
-            "a local write has failed with {error:?}"
+            self.may_have_failed_unseen() && (is_rolled_back || is_forbidden || has_lost)
+                || follows_rollback && (is_rolled_back || has_lost)
+                || was_unheard && has_lost,
+            "a local write has failed with {error:?}: {why}, after {:?}",
+            self.steps
         );
         None
     }

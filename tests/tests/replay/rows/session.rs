@@ -118,6 +118,13 @@ impl Answer {
     }
 }
 
+impl Drop for Session {
+    /// rusqlite frees a hook before it closes the connection, which rolls back what a panic has left open.
+    fn drop(&mut self) {
+        _ = self.db.rollback_hook(None::<fn()>);
+    }
+}
+
 impl Session {
     pub fn new(mut db: Connection) -> Self {
         let hooks = Arc::new(Mutex::new(Hooks::default()));
