@@ -7,4 +7,4 @@
 - **What would not do.** Asking whether the program has been told: it had, through the query's handler. The connection sees the very statements of `programs/begin_fails_after_failure`, where the `BEGIN` must succeed. So the rule goes by the runtime.
 - **Test.** `programs/begin_of_another_handler_hides_outage`, with `BEGIN` and `BEGIN IMMEDIATE`. Both lost the order without the fix.
 - **Cost.** A Node program that sends neither after a failed statement has each `BEGIN` refused until it does.
-- **What remains.** [Tasks in other runtimes](begin-of-another-task-hides-outage.md) can still meet this. By reading, so can `BEGIN IMMEDIATE` and `BEGIN EXCLUSIVE` in plain mode, which can't keep them from opening the file.
+- **Elsewhere.** [Other runtimes, and plain mode,](begin-of-another-task-hides-outage.md) end the transaction and fail that `BEGIN`.

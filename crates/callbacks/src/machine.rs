@@ -282,7 +282,9 @@ impl<H: HostView> Machine<H> {
     /// `ROLLBACK TO` that might not find its savepoint, and is then a late one.
     pub fn ends_before(&self, host: &H, statement: H::Statement<'_>) -> bool {
         if statement.begins() {
-            return self.abort.refuses_statements() && !host.autocommit() && host.only_running().is_some();
+            // Otherwise it may be another task's, and the owner's `COMMIT` would succeed in the new transaction.
+            let is_given_up = self.abort.refuses_statements() && !self.awaits_its_owner();
+            return is_given_up && !host.autocommit() && host.only_running().is_some();
         }
         (self.has_lost_savepoint && self.abort.reason().is_some() || self.abort.is_standing_in())
             && self.is_rollback_owed

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""After a failed transaction that was not rolled back, the next BEGIN fails too. Prisma's adapter then keeps its mutex for good.
+"""A program that never rolls back gets over a failed transaction, and nothing of that is saved.
 
-A BEGIN must succeed, and nothing of the failed transaction may be saved. A driver that may have dropped the error of its COMMIT
-must still be told, by the next statement.
+A BEGIN succeeds after a failed COMMIT, or Prisma would hang. A driver that may have dropped that error
+must still be told, by the next statement. After any other failure one BEGIN fails, since it may be another task's.
 """
 
 import itertools
@@ -40,14 +40,14 @@ for number, (driver, fault, begin) in enumerate(cases):
     db.execute("INSERT INTO log VALUES ('lost')")
     fault(name, db)
     told = []
-    for job in 1, 2:
+    for job in 1, 2, 3:
         for sql in "BEGIN" + begin, f"INSERT INTO log VALUES ({job})", "COMMIT":
             if failed(attempt(db, sql)):
                 told.append(sql.split()[0])
                 break
     saved = elsewhere(name, "SELECT line FROM log")
-    may_be_unheard = driver is Db and fault is lose_commit
-    if (told, saved) != ((["INSERT"], [(2,)]) if may_be_unheard else ([], [(1,), (2,)])):
+    refused = ["BEGIN"] if fault is meet_outage else ["INSERT", "BEGIN"] if driver is Db else []
+    if (told, saved) != (refused, [(1,), (2,), (3,)][len(refused) :]):
         wrong.append((driver.__name__, fault.__name__, begin, told, saved))
 
 # A transaction that an error has left sound is not ended so.

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
-"""On a connection that Python's tasks share, an order is lost though each of its statements succeeds, and its `COMMIT` too.
+"""On a connection that Python's tasks share, an order's `COMMIT` does not succeed once the order is lost.
 
 While the order's task waits, a second one's query meets an outage, and a third sends `BEGIN`. A local file refuses that.
-
-Cause: outside Node, any `BEGIN` ends a failed transaction (`ends_before` in crates/callbacks/src/machine.rs). The connection
-can't tell the tasks from one program that has given its transaction up.
 
 The control has no outage.
 """
