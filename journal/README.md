@@ -174,6 +174,7 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Retiring a machine](retiring.md)
 - [Other releases of etcd and Ceph, names and certificates](other-releases.md)
 - [Merging calls to etcd in a funnel](funnels.md)
+- [A slow store gets less work](a-slow-store-gets-less.md)
 
 ## Many machines
 
@@ -262,3 +263,4 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Relays, the commit's way and large databases: what the whole suite and the trials found](after-the-redesigns.md)
 - [Large databases and the gateway, tried in pairs](trials-in-pairs.md)
 - [Relays, tried in pairs with the other parts](relays-in-pairs.md)
+- [Fixing the losses of 0.2.0: what was checked](losses-of-0.2.0.md)
