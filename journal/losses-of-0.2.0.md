@@ -20,7 +20,7 @@ The first was stopped unfinished, with two real failures. The second ran at a lo
 | A query by time of a new database | [`create` no longer opened it](bugs/created-database-has-no-past.md). The clocks' changes were suspected first, wrongly. |
 | Copies on disk that are made again | The file of current pages has no name now, and outlasts the folder that the test deletes. No pack was wanted, so no copy was made. The test now empties that file by a restart before it deletes the folder. |
 | The warning `mmap_refused` | An authorizer no longer sees Pagefold's own pragmas, so the connection loses nothing. The case moved to the test that demands silence and commits as rows. Nothing tests a SQLite without mmap. |
-| The replay with declared ids | A write to its local file was busy, and the test then hung. |
+| The replay with declared ids | [The test refused a busy write that is right](bugs/replay-refuses-busy-local-write.md), and then hung. |
 | `regions/follow_ends_in_stall_and_stops_source` | Its stall grew on the starved machine. It has about a second to spare. |
 | 26 of Django's own tests | [A copy of a connection ended the run](bugs/django-copy-ends-the-run-of-tests.md). |
 

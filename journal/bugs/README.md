@@ -29,6 +29,9 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A bare mount point passed for an empty store](bare-mount-point-passes-for-empty-store.md)
 - [A server whose pack mount was missing folded into the bare mount point](bare-mount-swallows-commits.md)
 - [The `BEGIN` after a failed transaction failed too](begin-fails-after-failure.md)
+- [Another task's BEGIN took the place of a busy transaction](begin-of-another-handler-hides-failure.md)
+- [Another handler's BEGIN ended a transaction whose owner had heard of no failure](begin-of-another-handler-hides-outage.md)
+- [Outside Node, another task's BEGIN ended a transaction that an outage had failed](begin-of-another-task-hides-outage.md)
 - [The benchmark could check a database before all runs had ended](benchmark-checks-too-early.md)
 - [`blame` named an unrelated commit as a delete](blame-invents-delete-before-new-key.md)
 - [`blame` named an innocent commit across a lost interval](blame-names-wrong-author-after-gap.md)
@@ -81,15 +84,18 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A template that was copied to a new listed file was ignored](copied-template-is-ignored.md)
 - [A copied tombstone erased the follower's copy](copied-tombstone-erases-followers-copy.md)
 - [A copy of etcd behind a proxy passed for its original](copy-behind-proxy-deletes-packs.md)
+- [A copy on new disks ended an expired drop](copy-ends-expired-drop.md)
 - [A copy in its original's very place deleted packs](copy-in-originals-place-deletes-packs.md)
 - [A fork or a copy kept deleted rows' integer keys](copy-keeps-deleted-integer-keys.md)
 - [Two more kinds of copy deleted their original's packs](copy-of-old-lone-server-deletes-packs.md)
 - [A copy on new disks collected its original's history](copy-on-new-disks-collects-history.md)
+- [A copy on new disks purged a fork's dropped parent](copy-purges-dropped-relative.md)
 - [A corrected clock cost `at=` for a whole boot](corrected-clock-costs-whole-boot.md)
 - [A crafted file made `diff` and `blame` take quadratic time](crafted-file-stalls-diff-and-blame.md)
 - [A database of two pages took the console's memory](crafted-schema-kills-console.md)
 - [A crash forgot that commits were dated by a clock that is behind](crash-forgets-backdated-commits.md)
 - [A transaction that also wrote a local file was saved in Pagefold alone](crash-in-commit-saves-one-file.md)
+- [A new database had no past until its first use](created-database-has-no-past.md)
 - [A server's first creation failed while the pack store was down](creation-fails-in-pack-outage.md)
 - [A commit to large pages with millions of rows was refused under the lock, and lost returned rows](crowded-pages-refuse-holder.md)
 - [A file of current pages outlasted a purge](current-pages-outlast-purge.md)
@@ -102,6 +108,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A date that was behind from a boot showed later commits](date-behind-from-boot.md)
 - [`dbshell` applied its start-up file and its options to a database in memory](dbshell-init-file-runs-in-memory.md)
 - [`dbshell` worked in memory when it could not open the database](dbshell-runs-in-memory.md)
+- [A dead group shut out the writers of another](dead-group-shuts-out-other-groups-writers.md)
 - [With `SQLITE_DEBUG`, repeating a lost `COMMIT` behind a database in memory aborted the process](debug-build-aborts-at-repeated-commit.md)
 - [With `SQLITE_DEBUG`, a conflict in a commit of two files was an I/O error (partly open)](debug-build-calls-conflict-io-error.md)
 - [With `DEBUG`, Django turned a conflict into "interrupted"](debug-log-hides-busy-error.md)
@@ -117,6 +124,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [`diff` has to guess whether a column was renamed (since closed)](diff-wrong-around-added-columns.md)
 - [A disk of another etcd group counted as the member's own](disks-of-another-group-counted.md)
 - [A management command was left half done](django-command-is-left-half-done.md)
+- [A copy of a Django connection ended the run of tests](django-copy-ends-the-run-of-tests.md)
 - [Django stayed read-only after `reading()`](django-stays-read-only.md)
 - [A Django `TestCase` with a mirror waited for its own lock](django-test-waits-for-its-mirror.md)
 - [Django's tests wrote real tenants, or were denied](django-tests-write-real-tenants.md)
@@ -133,6 +141,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A dry run that disagrees with SQLite could hide a conflict](dry-run-is-trusted-within-a-page.md)
 - [`run` gives each machine every tenant's file (since closed)](each-machine-gets-every-tenant.md)
 - [The embedded store hid a failing disk, and queued without bound for a stalled one](embedded-store-hides-failed-syncs.md)
+- [A follower that lost its commit store stopped the source](emptied-follower-stops-source.md)
 - [Huge empty files took a megabyte of memory each](empty-files-exhaust-server-memory.md)
 - [A group without packs marked a bare mount point](empty-group-marks-bare-mount.md)
 - [A source with no database could not be recovered](empty-source-is-not-recovered.md)
@@ -140,9 +149,14 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [More ways in which work was confirmed after its transaction was lost](empty-transaction-is-missed-or-outstays.md)
 - [A backup's encryption settings stopped the supervisors' Ceph](encryption-variable-stops-own-ceph.md)
 - [The end of `follow` in a stall stops the source](end-of-follow-in-stall-stops-source.md)
+- [`locks --end` exited with 0 without the holder's word](end-succeeds-without-word.md)
 - [Commits that were under way as a token ended reported an unknown outcome (partly open)](ended-grant-leaves-outcome-unknown.md)
 - [A transaction whose hold had been ended was run again, and saved](ended-hold-is-run-again.md)
+- [A holder that was ended beside a cursor failed its next transaction too](ended-holder-fails-its-next-transaction.md)
 - [An ended holder could commit an attached file, go on writing, or get a plain error](ended-holder-is-not-stopped.md)
+- [In Node, a function that caught the end of its hold failed the next transaction too](ended-node-function-fails-the-next.md)
+- [In plain mode, an ended holder that had written to FTS5 got other codes](ended-plain-holder-gets-other-errors.md)
+- [A repeatable Python function whose hold was ended was called again](ended-repeatable-function-runs-again.md)
 - [A transaction that had ended could be given the lock after a move](ended-transaction-gets-lock.md)
 - [A tenant's endless trigger stalled `pagefold sql`](endless-trigger-stalls-sql.md)
 - [`follow` copied an erased database back](erased-database-returns-to-follower.md)
@@ -155,6 +169,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [An export opened a private file to everyone](export-opens-private-file.md)
 - [`export` replaced a file that was made meanwhile, and left its own behind](export-replaces-new-file.md)
 - [A write that the disk had failed was acknowledged](failed-fsync-is-acknowledged.md)
+- [A failed import made an empty database later](failed-import-makes-database-later.md)
 - [A recovery that had failed blocked every planned promotion](failed-recovery-blocks-promotion.md)
 - [`recover --release` printed no report if the release failed](failed-release-hides-report.md)
 - [A returned row of just over 16 MiB was lost if `TMPDIR` was unusable (since closed)](failed-spill-loses-returned-row.md)
@@ -188,6 +203,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A follower collected history that its source held](follower-collects-held-history.md)
 - [`follow` dropped the only copy of a database that the source had lost](follower-drops-what-source-lost.md)
 - [A follower's erasure was said to be refused after the source's](follower-erasure-says-deleted-already.md)
+- [A follower in the middle of an upgrade ended holds, windows and drops early](follower-in-upgrade-goes-by-tally.md)
 - [A follower's repair lost a dropped database](follower-repair-loses-dropped-database.md)
 - [A follower's fork kept a purged row of its parent](followers-fork-keeps-purged-row.md)
 - [Layers that overlapped, or a false count of free pages, passed `verify --all`](forged-manifest-passes-verify.md)
@@ -198,6 +214,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A forked child hung on a mutex of its parent](forked-child-deadlocks.md)
 - [Forked children drew the same random numbers](forked-children-draw-same-numbers.md)
 - [`locks --end` said that a frozen holder was ended, and it then committed](frozen-holder-is-said-to-be-ended.md)
+- [A frozen machine may end Ceph's guard too soon](frozen-machine-may-end-the-guard.md)
 - [A standby that was frozen for seconds served an old copy of etcd](frozen-standby-serves-old-copy.md)
 - [While Ceph is full, a gateway that is restarted does not come up (open)](full-ceph-is-unreadable-after-restart.md)
 - [A lone server whose disk is full of history does not collect it (open)](full-disk-is-never-collected.md)
@@ -209,8 +226,11 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [`transaction(fn)` returned a value though nothing was saved](function-returns-after-rollback.md)
 - [A function committed by what its thread had read](function-saves-what-its-thread-read.md)
 - [Four ways past the guards of `transaction(fn)`](function-slips-past-guards.md)
+- [A function wrote after its own empty commit](function-writes-after-own-empty-commit.md)
 - [Functions stalled beside other work of their own process](functions-stall-beside-their-own-process.md)
+- [A funnel hid that etcd had been put back from a copy](funnel-hides-etcd-put-back.md)
 - [A lock that was dated ahead never ran out](future-lock-hangs-backup.md)
+- [A lost record was not put back before one of format 4](gap-before-old-record-is-not-mended.md)
 - [Gaps in the new guards of the packages, `migrate` and `import`](gaps-in-the-guards-of-packages-and-migrate.md)
 - [A gateway that alone checked tokens let a fork's tenant read its parent's past](gateway-alone-shows-parents-past.md)
 - [A view that gathered two transactions was left half done (since closed)](gathered-transactions-half-done.md)
@@ -243,8 +263,10 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [`integrity_check` reported a busy error as a finding (since closed)](integrity-check-gives-busy-as-row.md)
 - [An interrupted `COMMIT` hung, or failed the next query](interrupted-commit.md)
 - [An interrupted `drop` left the name listed](interrupted-drop-stays-listed.md)
+- [An interrupted fork left the whole database in TMPDIR](interrupted-fork-leaves-file-after-purge.md)
 - [After an interrupted reset, a driver's `commit()` succeeds with nothing saved (since closed)](interrupted-reset-loses-transaction.md)
 - [A loop saved its old rows over another's commit](iterator-saves-over-anothers-commit.md)
+- [A JDBC pool could not write after a busy commit](jdbc-pool-cannot-write-after-busy-commit.md)
 - [JDBC saved the later writes of a failed transaction alone](jdbc-saves-half.md)
 - [A job outside `run` wrote a local file in the place of one that was named in full](job-writes-named-file-locally.md)
 - [The link that bars a new file failed `chmod *`](journal-link-breaks-chores.md)
@@ -280,8 +302,12 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [The last copy of a pack was deleted as a cancelled retirement's leftover](late-copies-take-last-copy.md)
 - [A copy that arrived after `retire-cell --cancel` was out of every erasure's reach](late-copy-outlives-cancel.md)
 - [A cancelled retirement's copy stayed for good if its original had gone first](late-copy-outlives-its-original.md)
+- [A late farewell left the source stopped](late-farewell-leaves-source-stopped.md)
 - [Six finds that there was no time for](late-finds-on-fences-and-stamps.md)
+- [Going back to disks that were mounted late leaves commits behind](late-mounted-disks-leave-commits-behind.md)
 - [etcd disks that were mounted late were erased](late-mounted-disks-were-erased.md)
+- [A name that `list` lacks can still appear (open)](late-name-comes-after-list.md)
+- [During an upgrade, a name that was found missing can still appear (open)](late-name-comes-during-upgrade.md)
 - [The report of a lost row went to a call that ignored it](late-report-is-swallowed.md)
 - [A request that was read late lifted a fence](late-request-lifts-fence.md)
 - [A line of losers overflowed the stack](line-of-losers-overflows-stack.md)
@@ -300,6 +326,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A loop that wrote as it read a cursor was left half done](loop-is-left-half-done.md)
 - [With `autocommit=False`, a loop saved the later half of a lost transaction](loop-with-autocommit-false-saves-half.md)
 - [Loops and jobs were left half done with no conflict](loops-are-busy-for-no-conflict.md)
+- [A copy that failed changed the settings of one that had succeeded](losing-copy-changes-winners-settings.md)
 - [A cluster that had lost a group forgot that it was upgraded](lost-group-forgets-upgrade.md)
 - [A holder that had lost the lock and changed nothing was not told (since closed)](lost-mutex-commit-succeeds.md)
 - [A backup without its README was taken for a pack store](lost-readme-changes-history.md)
@@ -354,6 +381,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [In Node, a job that scheduled its own next run grew slower each time](node-retry-slows-for-ever.md)
 - [A script inside a Node transaction ruled out a repeat (since closed)](node-script-in-transaction.md)
 - [`node:sqlite` lacked two cures that better-sqlite3 had](node-sqlite-backup-never-ends.md)
+- [A URI with `writers=many` loses a joined write in Node](node-uri-with-many-writers-loses-joined-write.md)
 - [Under `run` a note could be emptied](note-is-emptied-by-descriptor.md)
 - [Nothing checks that a function is repeatable (open)](nothing-checks-a-repeatable-function.md)
 - ["Now" went by the caller's clock](now-is-the-callers.md)
@@ -368,12 +396,15 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Version 3's `recover` took an abandoned history](old-recover-takes-wrong-history.md)
 - [A server of 5645dc8 keeps a source going that is cut off from `follow`](old-server-keeps-cut-off-source-going.md)
 - [In an upgrade, a mistaken word lifted the fence of a promotion](old-server-lifts-fence-after-promotion.md)
+- [A follower in the middle of an upgrade ends a hold early if its source is of release 0.2.0](old-source-and-follower-in-upgrade-end-hold.md)
 - [A large transaction lost its tables as its first token expired](old-tokens-end-costs-table-lock.md)
+- [`locks --end` said that a holder of 0.2.0 was ended, and its transaction was saved](older-holder-is-said-to-be-ended.md)
 - [An older SQLAlchemy object gave a function's queries old data](older-object-answers-queries.md)
 - [One full, read-only or slightly damaged disk kept the two sound machines down](one-bad-disk-keeps-cluster-down.md)
 - [One cell that was down stopped every backup and `undrop`](one-cell-down-stops-all-backups.md)
 - [One tenant's clock spoke for all, and a local writer had no second clock](one-clock-speaks-for-others.md)
 - [Answers waited for another database's write, or for another tenant's throttle](one-database-delays-anothers-answers.md)
+- [One election kept a busy etcd group down](one-election-keeps-group-down.md)
 - [A listed file was not one database](one-file-one-database.md)
 - [Two URLs of one etcd member counted as two replicas](one-member-counts-twice.md)
 - [One tenant's record decided the order of others' steps](one-record-reorders-steps.md)
@@ -386,6 +417,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A query hung beside an integrity check that was not reset](open-check-hangs-reads.md)
 - [An open count made `sqlite3_serialize` give a short image (since closed)](open-count-shortens-image.md)
 - [The first time that an `INSERT … RETURNING` is left open, the next statements fail (partly open)](open-insert-fails-next-statement.md)
+- [Retried opens kept a restarted server down](opens-keep-restarted-server-down.md)
 - [A connection that was closed in good order lost a row that `RETURNING` had given (since closed)](orderly-close-loses-returned-row.md)
 - [An outage counted twice against a waiting writer's timeout](outage-counts-twice.md)
 - [An overruled date hid a drop from the change feed](overruled-date-hides-drop.md)
@@ -407,15 +439,19 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A paused server creates a database late, after it has been dropped (since closed)](paused-server-creates-database.md)
 - [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop](paused-server-gives-name-back.md)
 - [A paused source acknowledged a commit after a forced promotion](paused-source-acknowledges-after-promotion.md)
+- [Nothing could be created while the voters' supervisors were paused](paused-supervisor-stops-creation.md)
 - [PHP could never begin again after a late `ROLLBACK`](pdo-is-stuck-after-late-rollback.md)
 - [PDO's `fetchAll()` gave only the first rows](pdo-list-is-cut-short.md)
 - [PDO gave the id of a row that was not saved, and no later call failed](pdo-returning-is-lost-unheard.md)
+- [In plain mode, a view's list was cut short](plain-pdo-list-of-view-is-cut.md)
+- [In plain mode, a query interrupted the loop round it](plain-pdo-query-interrupts-its-loop.md)
 - [Pools kept connections to a database that was gone](pools-stay-dead-after-undrop.md)
 - [What a program printed to a closed stream went to the server](printing-reaches-the-server.md)
 - [A query in a profile callback ended a failed transaction unseen](profile-callback-ends-transaction.md)
 - [A query in a profile callback was an I/O error (partly open)](profile-callback-meets-our-pragma.md)
 - [A paused `promote` missed that its fence had been lifted](promote-misses-lifted-fence.md)
 - [A dropped copy answered for times that it had never heard of](promoted-copy-answers-past-its-end.md)
+- [A follower that was promoted under a fast date refused good versions](promoted-follower-refuses-good-version.md)
 - [A promoted follower refused the times of its own commits](promoted-follower-refuses-own-commits.md)
 - [A promotion or a partial recovery forgot what it had not copied](promotion-forgets-what-is-absent.md)
 - [A promoted follower answered by its source's slow clock](promotion-from-slow-clock.md)
@@ -447,6 +483,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Rebalancing gave databases away while the pack store was down](rebalancing-in-pack-outage.md)
 - [What owners remember of their last commits was charged to nobody](recent-changes-are-charged-to-nobody.md)
 - [`recover --verify` did not read a database that the backup lacked](recover-verify-skips-unbacked.md)
+- [A recovered drop outlasted its time](recovered-drop-outlasts-its-time.md)
 - [A follower took writes after a recovery in place](recovered-follower-takes-writes.md)
 - [A source that was recovered in place could not be followed again](recovered-source-cannot-be-followed.md)
 - [A recovered source forgot that its fence was sealed](recovered-source-forgets-seal.md)
@@ -466,6 +503,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A refused blob kept `ALTER TABLE` failing](refused-blob-keeps-alter-failing.md)
 - [`recover` took a firewall's refusal for proof that the old cluster had stopped](refused-call-is-no-proof.md)
 - [A claim that was refused after a failover stops every writer](refused-claim-stops-all-writers.md)
+- [A refused copy filled another's database when it was run again](refused-copy-takes-anothers-name.md)
 - [A count that was interrupted beside a cursor left half of a transaction to be saved](refused-count-outlasts-rollback.md)
 - [A refused fork entered another tenant's log](refused-fork-enters-neighbours-log.md)
 - [A Node function that was refused for awaiting saved its second half](refused-function-goes-on-writing.md)
@@ -473,6 +511,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [An outcome was called unknown while the commit could still be saved](refused-question-leaves-commit-alive.md)
 - [A request that was refused unread left its transaction open](refused-request-leaves-stream-open.md)
 - [A paused server carries out an `undrop` that another has refused (since closed)](refused-undrop-is-carried-out.md)
+- [A rehearsal failed another tenant's purge](rehearsal-fails-other-tenants-purge.md)
 - [A rehearsal's fork was in another scope](rehearsal-in-another-scope.md)
 - [A fork of a database that a relay had just taken over failed `verify` for good](relay-takes-over-without-digests.md)
 - [`recover --from --release` deleted a fork that it had passed over](release-destroys-unrecovered-fork.md)
@@ -504,7 +543,9 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [`undrop --replace` dropped one database and could bring back neither](replace-over-limit-leaves-none.md)
 - [A follower's replaced copy passed for a drop](replaced-copy-passes-for-drop.md)
 - [Removing or replacing a listed file did nothing, and said nothing (since closed)](replaced-file-keeps-old-data.md)
+- [A farewell failed once the source's servers had been replaced](replaced-servers-fail-farewell.md)
 - [`migrate` gave a tenant step 4 without step 3](replaced-step-hides-deleted-one.md)
+- [The replay of rows took a busy write to a temporary table for a bug, and then hung](replay-refuses-busy-local-write.md)
 - [A request whose first effect came inside a transaction was left half done (since closed)](request-left-half-done.md)
 - [A request in Node read, or joined, another's attempt (since closed)](request-meets-anothers-attempt.md)
 - [After one boot in 1970, no drop ever ended](reset-clock-keeps-drops-for-ever.md)
@@ -531,6 +572,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A server joined another cluster's etcd at a reused address](reused-etcd-address-takes-server.md)
 - [`status` succeeded while a server went on taking a revoked token](revocation-not-taken-up.md)
 - [A revoked token kept its connections, and with them a lock](revoked-token-keeps-lock.md)
+- [A robbed group was kept down by the servers of other cells](robbed-group-is-kept-down-by-other-cells.md)
 - [A `ROLLBACK` succeeded though a write before it was saved](rollback-succeeds-after-saved-write.md)
 - [`ROLLBACK TO` after a lost commit over two files gives `SQLITE_DONE` (since closed)](rollback-to-gives-done.md)
 - [Django confirmed orders that a busy `ROLLBACK TO` had undone](rollback-to-is-busy.md)
@@ -545,7 +587,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [What `pagefold run` needs and leaves got in the way](run-trips-over-its-own-signs.md)
 - [`recover` missed a live cluster whose servers had the same names](same-pod-names-hide-live-cluster.md)
 - [A write of what an old snapshot held succeeded, and was not saved](same-value-write-is-lost.md)
-- [`save()` inside Django's `iterator()` is left half done (open)](save-inside-iterator.md)
+- [`save()` inside Django's `iterator()` is left half done](save-inside-iterator.md)
 - [A script whose outcome was unknown was called "not run"](saved-script-is-called-not-run.md)
 - [A program with a savepoint for each item was told that a lost transaction had committed](savepoints-go-on-after-lost-transaction.md)
 - [A write beside slow changes of the schema waited many times its busy timeout (partly open)](schema-changes-outlast-busy-timeout.md)
@@ -563,6 +605,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [The server filled its own disk's reserve](server-eats-its-disk-reserve.md)
 - [Servers read Ceph with its admin's key](servers-read-ceph-as-admin.md)
 - [A session with two binds was half saved, or lost updates](session-with-two-binds.md)
+- [A setting can come after its command has failed, if the pack store stalls (open)](setting-comes-after-stalled-pack-store.md)
 - [Rows that share their overflow pages made `diff` take memory without bound](shared-overflow-swells-diff.md)
 - [In an outage the shell's `.dump` gave 12 of 20,000 rows, and exited with 0](shell-dump-is-cut-short.md)
 - [The shell's `.import` exited with 0 and saved nothing](shell-import-saves-nothing.md)
@@ -586,6 +629,9 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [The last commits of a crashed server that owned few databases reached no pack for minutes (since closed)](small-dead-owner-goes-unnoticed.md)
 - [A thread with a very small stack crashes as it opens a database (partly open)](small-stack-crashes.md)
 - [A snapshot moved under a leaf that its transaction had changed](snapshot-moves-under-changed-leaf.md)
+- [A source that had gone back to 0.2.0 was attested while it ran](source-gone-back-is-attested-while-running.md)
+- [A source that has gone back to 0.2.0 unseen is still attested (open)](source-gone-back-unseen-is-attested.md)
+- [A source that had lost its term resumed without the word](source-without-its-term-resumes-unasked.md)
 - [A large update got an I/O error at every try](spilled-journal-ends-short.md)
 - [A conflict was an I/O error for a large blob behind a local file](spilling-blob-is-io-error.md)
 - [`pagefold sql` treated foreign keys otherwise than SQLite](sql-commits-broken-foreign-keys.md)
@@ -605,11 +651,15 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Statements went unheard after a new trace callback](statements-go-unheard.md)
 - [`status` succeeded with the pack store down](status-misses-dead-pack-store.md)
 - [`status` could say that a sound group's replicas differ](status-says-replicas-differ.md)
+- [After a step back of the date, a recovery lost over a minute and `status` passed](step-back-hides-recovery-lag.md)
 - [After the dates had been behind, an expired time was answered](step-back-keeps-expired-time-open.md)
 - [A step of the date gave a wrong state](step-of-date-gives-wrong-state.md)
 - [A step read a file that it had detached](step-reads-detached-file.md)
+- [A step saved the count that its second run saw](step-saves-second-runs-count.md)
+- [A step was refused for a column named changes](step-with-column-named-changes-is-refused.md)
 - [A stepped clock answered before it was overruled](stepped-clock-answers-before-verdict.md)
 - [A stopped feed repeated its lines](stop-signal-repeats-lines.md)
+- [A stopped second `follow` left the source stopping](stopped-standby-leaves-source-stopping.md)
 - [Stopping `follow` stopped a lone source that was named by its host](stopping-follow-stops-named-source.md)
 - [A stopping server kept all writers from the lock while it waited for one database's](stopping-server-stalls-other-database.md)
 - [A store without its first pages proved no commit](store-without-first-pages-proves-nothing.md)
@@ -677,6 +727,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A mark that could not be read counted as none](unreadable-mark-founds-group-anew.md)
 - [A commit beside a second database is busy for an unrelated one (since closed)](unrelated-commit-makes-busy.md)
 - [With `synchronous=OFF` on Pagefold's file, a crash still saved half of a commit](unsynced-commit-is-saved-by-half.md)
+- [An upgrade deleted a user's fork for its name](upgrade-deletes-fork-with-reserved-name.md)
 - [An upgrade forgot that a group had been founded anew](upgrade-forgets-refounding.md)
 - [An upgraded region became a second writer after a recovery](upgraded-region-forgets-ties.md)
 - [Uploads and predicate locks passed the limits on size](upload-passes-size-limits.md)
