@@ -24,6 +24,13 @@ The first was stopped unfinished, with two real failures. The second ran at a lo
 | `regions/follow_ends_in_stall_and_stops_source` | Its stall grew on the starved machine. It has about a second to spare. |
 | 26 of Django's own tests | [A copy of a connection ended the run](bugs/django-copy-ends-the-run-of-tests.md). |
 
+The third had these:
+
+| what failed | why |
+| --- | --- |
+| The replay with loose ids, in round 662 | An interruption hid a loss, and a `RELEASE` of no savepoint then succeeded in the stand-in, as documented. Nothing was saved. The replay now ends such an attempt. The round's course depends on timing, and two repeats did not take it. |
+| `packages/function_returns_only_if_saved` | It demanded a success that [can lose an update](bugs/function-writes-after-own-empty-commit.md). |
+
 ## What the fixes cost
 
 Three runs of each, in turns, on a machine that ran nothing else. The newer side is e6d429bd, which lacks the later fixes.

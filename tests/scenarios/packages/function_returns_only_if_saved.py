@@ -1,6 +1,8 @@
 """Functions of `pagefold.transaction` take random steps: they change rows, the schema or a pragma, catch an error that rolls them
 back, and commit by themselves. One that returns has saved all of its changes, and one that has saved all of them and met no
 error returns. That holds on a server, and on the files of PAGEFOLD_LOCAL.
+
+One that commits before any change may be refused with nothing saved, since what follows could rest on what it had read.
 """
 
 import os
@@ -35,8 +37,9 @@ PROGRAM = """
             has_returned = True
         except sqlite3.Error:
             has_returned = False
-        is_saved = all(db.execute(CHANGES[it][1].format(n=n)).fetchone()[0] for it in steps if it in CHANGES)
-        if has_returned and not is_saved or not has_returned and "catch" not in steps:
+        saved = [db.execute(CHANGES[it][1].format(n=n)).fetchone()[0] for it in steps if it in CHANGES]
+        may_raise = "catch" in steps or steps[:2] == ["commit", "row"] and not any(saved)
+        if has_returned and not all(saved) or not has_returned and not may_raise:
             print(steps, "returned" if has_returned else "raised")
 """
 

@@ -294,7 +294,17 @@ impl<'a> Actor<'a> {
         let verb = pick(&mut self.rng, &["SAVEPOINT", "SAVEPOINT", "ROLLBACK TO", "ROLLBACK TO", "RELEASE"]);
         let names: &[_] = if verb == "ROLLBACK TO" { &["a", "A", "a", "b", "t"] } else { &["a", "a", "b"] };
         let sql = format!("{verb} {}", pick(&mut self.rng, names));
-        self.run_inside(session, kept(&sql))
+        self.run_inside(session, kept(&sql))?;
+        // These succeed in what stands in for a failed transaction, whatever SQLite would say. That is no answer to judge.
+        let was_interrupted = self.steps.iter().any(|step| step.answer.error == Some(ffi::SQLITE_INTERRUPT));
+        let answer = &mut self.steps.last_mut()?.answer;
+        let has_failed = was_interrupted
+            && answer.error.is_none()
+            && session.run(&Query::plain("SELECT count(*) FROM t0")).is_cut_short();
+        if has_failed {
+            answer.error = Some(ffi::SQLITE_BUSY);
+        }
+        (!has_failed).then_some(())
     }
 
     fn interrupt_a_query(&mut self, session: &mut Session) -> Option<()> {
