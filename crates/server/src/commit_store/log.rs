@@ -5,8 +5,8 @@
 //! fails, and is made again in its turn. A [very busy](Bustle) database whose writers wait has two under way.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -38,6 +38,9 @@ const WARY_FOR: Duration = Duration::from_secs(1);
 const FEW: usize = 2;
 /// And sending so many takes longer than waking each one's reactor.
 const MANY: usize = 12;
+
+static ONE_WRITE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_ONE_WRITE").is_some());
+static NO_PRESSING: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_NO_PRESSING").is_some());
 
 /// How soon a commit should be written.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -168,7 +171,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
             if !batches.is_empty() {
                 let (writes, began) = (writes_of(&batches), Instant::now());
                 let is_busy = |it: &&Batch| bustle.note(it.owner.ownership().listing.id, it.commits(), began);
-                let is_pressing = batches.iter().filter(is_busy).count() > 0;
+                let is_pressing = batches.iter().filter(is_busy).count() > 0 && !*NO_PRESSING;
                 stride.last_began = Some(began);
                 carried.push_back(batches);
                 has_launched = true;
@@ -255,7 +258,7 @@ impl Stride {
         let at = self.last_began? + SHORTEST_LEAD.max(self.usual / 2);
         let is_worth_it =
             self.usual > SHORTEST_LEAD && ready.iter().any(|it| bustle.has(it.ownership().listing.id));
-        is_worth_it.then(|| self.wary_until.map_or(at, |until| until.max(at)))
+        (is_worth_it && !*ONE_WRITE).then(|| self.wary_until.map_or(at, |until| until.max(at)))
     }
 }
 
