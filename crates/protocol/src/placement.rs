@@ -73,7 +73,7 @@ pub struct RelayReport {
 /// How far a relay has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PostState {
-    /// It has yet to attach to the owner, or to do so again.
+    /// It has yet to attach to the owner, or to do so again. Or it rests, since it has been slow.
     Warming,
     /// Clients are told of it.
     Serving,

@@ -112,6 +112,8 @@ pub enum Up<R = Request> {
     Ask(Ask),
     /// The outcome of a [`Down::Job`], in `history`'s own encoding, or why there is none.
     Done(JobNo, Result<Bytes, String>),
+    /// For the oldest [`Down::Echo`] that has had none.
+    Echo,
 }
 
 /// The question whether the owner still is one.
@@ -147,6 +149,8 @@ pub enum Down {
     Job(JobNo, Bytes),
     /// The owner no longer waits for that. The relay stops it, and still sends [`Up::Done`] once it writes nothing more.
     Cancel(JobNo),
+    /// The owner times its way back. It is sent only once the upgrade to version 8 is complete.
+    Echo,
 }
 
 /// Whom a relay has attached to.

@@ -3,12 +3,12 @@
 //! [`placement`](crate::placement) says how many and which. This keeps the [`Roster`] and sends the letters.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,11 +19,16 @@ use crate::node::Node;
 use crate::ownership::owner_table::OwnerEntry;
 use crate::ownership::roster::{Kept, Part, Post, PostState, Roster, Rosters};
 use crate::peers::members::{HEARTBEAT, LONGEST_BEAT};
-use crate::placement::Server;
 use crate::placement::relaying::{self, Change, Field, Sizer};
+use crate::placement::{Paces, Server};
 use crate::relay::RelayState;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
+/// How often each relay of a database that is in demand is timed.
+const ECHO_EVERY: Duration = Duration::from_millis(50);
+/// A database with so many requests a second looks whether an earlier owner has left it relays.
+const TO_LOOK_FOR_ROSTER: u64 = 100;
+static NO_REST: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_NO_REST").is_some());
 /// How often a relay reads the roster while it has no owner to tell it of a change.
 const READ_EVERY: Duration = Duration::from_secs(3);
 /// One that is not attached is invited this often, since it may have been restarted.
@@ -64,6 +69,9 @@ struct Team<'a> {
     avoided: [BTreeMap<String, Instant>; 2],
     formed: Instant,
     sizer: Sizer,
+    paces: Paces,
+    /// How many of its relays may rest, by the last reports.
+    spare: usize,
     /// How many it is to have, once it has read how many it has.
     wanted: Option<usize>,
     /// Pools whose servers are considered too while it looks for one, and when they were drawn.
@@ -86,7 +94,28 @@ impl Watch {
 
 /// Looks after the relays of this server's databases, until it is cancelled.
 pub async fn keep_relays(handovers: &Handovers, rosters: &Rosters) {
+    tokio::join!(keep_reviewing(handovers, rosters), keep_timing(handovers, rosters));
+}
+
+/// This is apart from the reviews, which wait for the commit store.
+async fn keep_timing(handovers: &Handovers, rosters: &Rosters) {
+    loop {
+        let owned = rosters.databases(Part::Owner).into_iter().filter_map(|id| handovers.owners.entry(id));
+        let timed =
+            owned.filter(|it| is_timed(handovers, it)).map(|it| it.owner.trunks.send_echoes()).count();
+        sleep(if timed > 0 { ECHO_EVERY } else { REVIEW_EVERY }).await;
+    }
+}
+
+fn is_timed(handovers: &Handovers, entry: &OwnerEntry) -> bool {
+    relaying::is_in_demand(entry.load() as f32)
+        && handovers.planner.groups.upgrade().is_complete(ProtocolVersion::V8)
+}
+
+async fn keep_reviewing(handovers: &Handovers, rosters: &Rosters) {
     let (mut teams, planner) = (BTreeMap::<DatabaseId, Team<'_>>::new(), &handovers.planner);
+    // Those whose rosters have been read since they came.
+    let mut looked_for = BTreeMap::<DatabaseId, Weak<OwnerEntry>>::new();
     loop {
         sleep(REVIEW_EVERY).await;
         let count = *handovers.relay_count.lock();
@@ -98,13 +127,16 @@ pub async fn keep_relays(handovers: &Handovers, rosters: &Rosters) {
         if !is_possible {
             continue;
         }
+        looked_for.retain(|_, entry| entry.upgrade().is_some_and(|it| it.is_serving()));
         let mut new = 0..NEW_AT_ONCE;
         for entry in handovers.owners.lively_entries() {
-            // The last owner's relays come by themselves.
+            // The last owner's relays come by themselves, unless they have been restarted too.
+            let may_have_relays = !looked_for.contains_key(&entry.id()) && entry.load() >= TO_LOOK_FOR_ROSTER;
             if !teams.contains_key(&entry.id())
                 && (!attached(&entry).is_empty()
-                    || may_need_relays(handovers, count, &entry) && new.next().is_some())
+                    || (may_have_relays || may_need_relays(handovers, count, &entry)) && new.next().is_some())
             {
+                looked_for.insert(entry.id(), Arc::downgrade(&entry));
                 teams.extend(
                     rosters.keep(entry.id(), Part::Owner).map(|it| (entry.id(), Team::new(entry, it))),
                 );
@@ -139,8 +171,20 @@ fn may_need_relays(handovers: &Handovers, count: RelayCount, entry: &OwnerEntry)
 
 impl<'a> Team<'a> {
     fn new(entry: Arc<OwnerEntry>, kept: Kept<'a>) -> Self {
-        let (roster, watches, avoided, sizer, wanted, lenders) = Default::default();
-        Self { entry, kept, roster, watches, avoided, formed: Instant::now(), sizer, wanted, lenders }
+        let (roster, watches, avoided, sizer, paces, spare, wanted, lenders) = Default::default();
+        Self {
+            entry,
+            kept,
+            roster,
+            watches,
+            avoided,
+            formed: Instant::now(),
+            sizer,
+            paces,
+            spare,
+            wanted,
+            lenders,
+        }
     }
 
     async fn review(&mut self, handovers: &Handovers, count: RelayCount) -> Result<(), Refusal> {
@@ -171,8 +215,9 @@ impl<'a> Team<'a> {
         let is_up = |post: &Post| {
             servers.iter().any(|it| it.address == post.address) || !planner.members.is_in_touch()
         };
-        posts.retain_mut(|post| self.follow(post, attached.contains(&post.address), is_up(post)));
-        self.resize(&mut posts, handovers, count, &servers);
+        self.time(handovers, &staying(&posts));
+        posts.retain_mut(|post| self.follow(post, &attached, is_up(post)));
+        self.resize(&mut posts, &attached, handovers, count, &servers);
 
         let mut new = old.clone();
         if old.as_ref().map_or(&[][..], |it| &it.posts) != posts {
@@ -186,7 +231,7 @@ impl<'a> Team<'a> {
                 return Ok(());
             }
             let relays = Vec::from_iter(posts.iter().map(|it| (&it.address, it.state)));
-            tracing::info!(database = %self.entry.owner.ownership().listing.name, ?relays, "changed relays");
+            tracing::info!(database = %self.entry.owner.ownership().listing.name, ?relays, delays_ms = ?self.paces.delays(), "changed relays");
         }
         self.kept.set(new.clone().unwrap_or_default());
         self.roster = Some(new);
@@ -195,9 +240,11 @@ impl<'a> Team<'a> {
         let successor = |post: &Post| {
             Some(Successor { address: post.address.clone(), home: planner.groups.numbered(post.home)? })
         };
-        let serving = posts.iter().filter(|it| it.state == PostState::Serving);
+        let resting = self.resting();
+        let serving =
+            posts.iter().filter(|it| it.state == PostState::Serving || resting.contains(&it.address));
         self.entry.tracker.lock().relays = serving.filter_map(successor).collect();
-        for post in posts.iter().filter(|it| it.state == PostState::Warming) {
+        for post in posts.iter().filter(|it| is_awaited(it, &attached)) {
             let watch = self.watches.entry(post.address.clone()).or_insert_with(|| Watch::new(false));
             if let Some(server) = successor(post)
                 && watch.invited.is_none_or(|it| it.elapsed() > INVITE_EVERY)
@@ -209,14 +256,31 @@ impl<'a> Team<'a> {
         Ok(())
     }
 
+    /// Takes in how long its relays have taken since the last review.
+    fn time(&mut self, handovers: &Handovers, staying: &[String]) {
+        let is_timed = is_timed(handovers, &self.entry);
+        let delays = self.entry.owner.trunks.take_delays().filter(|(it, _)| is_timed && staying.contains(it));
+        self.paces.review(self.formed.elapsed(), delays, self.spare);
+        if is_timed && std::env::var_os("TRY_LOG_DELAYS").is_some() && fastrand::u8(..4) == 0 {
+            tracing::info!(delays_ms = ?self.paces.delays(), resting = ?self.paces.resting(), self.spare, "timed relays");
+        }
+    }
+
+    fn resting(&self) -> Vec<String> {
+        if *NO_REST { Vec::new() } else { self.paces.resting() }
+    }
+
     /// Brings a post's state up to date, and says whether it stays.
-    fn follow(&mut self, post: &mut Post, is_attached: bool, is_up: bool) -> bool {
-        let inherited = || Watch::new(post.state == PostState::Serving);
+    fn follow(&mut self, post: &mut Post, attached: &[String], is_up: bool) -> bool {
+        let state =
+            if self.resting().contains(&post.address) { PostState::Warming } else { PostState::Serving };
+        // If none has come by itself, they have all been restarted, and need their time to warm up.
+        let inherited = || Watch::new(post.state == PostState::Serving && !attached.is_empty());
         let watch = self.watches.entry(post.address.clone()).or_insert_with(inherited);
         if post.state == PostState::Leaving {
             return watch.since.elapsed() < TO_DRAIN;
-        } else if is_attached {
-            (*watch, post.state) = (Watch::new(true), PostState::Serving);
+        } else if attached.contains(&post.address) {
+            (*watch, post.state) = (Watch::new(true), state);
         } else if watch.since.elapsed() > UNLISTED_AFTER {
             post.state = PostState::Warming;
         }
@@ -232,11 +296,13 @@ impl<'a> Team<'a> {
     fn resize(
         &mut self,
         posts: &mut Vec<Post>,
+        attached: &[String],
         handovers: &Handovers,
         count: RelayCount,
         servers: &[Server],
     ) {
         let (present, groups) = (staying(posts), &handovers.planner.groups);
+        let resting = self.resting();
         let wanted = self.wanted.get_or_insert_default();
         if let RelayCount::Fixed(count) = count {
             if self.entry.tracker.lock().was_asked_lately() {
@@ -245,6 +311,7 @@ impl<'a> Team<'a> {
                 // Not sooner, since a new owner has yet to be asked anything.
                 *wanted = 0;
             }
+            self.spare = count;
             if *wanted == present.len() {
                 return;
             }
@@ -255,7 +322,14 @@ impl<'a> Team<'a> {
         });
         let demand = self.entry.tracker.lock().demand(&self.entry.owner, groups.number_of(self.entry.id()));
         let owner = handovers.heartbeat.server();
-        let field = Field { demand: &demand, owner: &owner, servers, failed: &failed, dropped: &dropped };
+        let field = Field {
+            demand: &demand,
+            owner: &owner,
+            servers,
+            failed: &failed,
+            dropped: &dropped,
+            resting: &resting,
+        };
         let mut leave = |posts: &mut [Post], address: &str| {
             for post in posts.iter_mut().filter(|it| it.address == address) {
                 post.state = PostState::Leaving;
@@ -263,7 +337,8 @@ impl<'a> Team<'a> {
             }
         };
         if count == RelayCount::ByLoad {
-            let is_warming = posts.iter().any(|it| it.state == PostState::Warming);
+            self.spare = field.spare(&present);
+            let is_warming = posts.iter().any(|it| is_awaited(it, attached));
             match self.sizer.next(self.formed.elapsed(), &field, &present, is_warming) {
                 Some(Change::Resize(count)) => *wanted = count,
                 Some(Change::Drop(address)) => {
@@ -289,6 +364,10 @@ impl<'a> Team<'a> {
             });
         }
     }
+}
+
+fn is_awaited(post: &Post, attached: &[String]) -> bool {
+    post.state != PostState::Leaving && !attached.contains(&post.address)
 }
 
 /// The addresses of those that are not leaving.

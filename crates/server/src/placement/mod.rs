@@ -4,12 +4,13 @@
 //! - Each server [assesses](Assessor) its headroom, and [reports](Report) that with its databases' demand.
 //! - One server of each pool keeps a [`Plan`], which says what moves, and which standbys are in the wrong place.
 //! - A database that lacks an owner or a standby can't wait for that, so any server [chooses](choice) one from the same reports.
-//! - The owner of a busy database says from them how many [relays](relaying) it needs, and which.
+//! - The owner of a busy database says from them how many [relays](relaying) it needs, and which. It times them, and [slow ones](Paces) rest.
 
 mod assessment;
 pub mod choice;
 mod escape;
 mod growth;
+mod pace;
 mod plan;
 pub mod relaying;
 mod relief;
@@ -22,6 +23,7 @@ mod tests;
 mod tidying;
 
 pub use assessment::{Assessor, Usage, smooth};
+pub use pace::Paces;
 pub use plan::{Plan, Reason, Step, Task};
 pub use report::{Demand, Headroom, Relayed, Report, Server, ServerKey, Strain, host};
 pub use round::UNTIL_MEASURED;

@@ -14,6 +14,8 @@ use super::{Demand, Server, Strain, host};
 const HALF_FULL: f32 = 0.5;
 /// Requests queue noticeably from here on.
 const TOO_FULL: f32 = 0.7;
+/// A slow relay rests only if the typical one of the others is then no fuller.
+const FULLEST_FOR_A_REST: f32 = 0.85;
 /// Relays are added or removed until they would be this full.
 const AIMED_AT: f32 = 0.4;
 /// Below this part of a machine, a database is not what fills that, and could do with less.
@@ -27,7 +29,7 @@ const OWN_PART: f32 = 0.7;
 /// With fewer a second, its work is more likely an import or a scan, which one client makes and a relay would not share out.
 const FEWEST_REQUESTS: f32 = 500.0;
 /// Each client has two.
-const FEWEST: usize = 2;
+pub(super) const FEWEST: usize = 2;
 const MOST: usize = 32;
 /// A load that is so many times what it was some ten seconds ago is rising, and relays are counted for as much growth again.
 const RISING: f32 = 1.15;
@@ -157,6 +159,8 @@ pub struct Field<'a> {
     pub failed: &'a [String],
     /// Those that have lately been too slow for it.
     pub dropped: &'a [String],
+    /// Its relays that [rest](super::Paces).
+    pub resting: &'a [String],
 }
 
 /// What is wrong with a relay, the worst first.
@@ -165,6 +169,7 @@ struct Flaws {
     is_starved: bool,
     is_useless: bool,
     has_failed: bool,
+    is_resting: bool,
     has_busy_host: bool,
     /// How many of the owner and the other relays are on its machine.
     shares_machine: usize,
@@ -194,15 +199,22 @@ impl<'a> Field<'a> {
         if whole < limit(owner.supply) / 2.0 {
             return Some(none);
         }
-        let own_part = median(servers().map(|it| it.fullness(it.relaying(id))));
+        let at_work = || servers().filter(|it| !self.resting.contains(&it.address));
+        let resting = servers().count() - at_work().count();
+        let own_part = median(at_work().map(|it| it.fullness(it.relaying(id))));
         let (typical, own_part) =
-            (median(servers().map(fullness)) + own_part * (growth - 1.0), own_part * growth);
-        let enough_for =
-            |fullness: f32| ((count as f32 * fullness / AIMED_AT).ceil() as usize).clamp(FEWEST, MOST);
+            (median(at_work().map(fullness)) + own_part * (growth - 1.0), own_part * growth);
+        let enough_for = |fullness: f32| {
+            (((count - resting) as f32 * fullness / AIMED_AT).ceil() as usize + resting).clamp(FEWEST, MOST)
+        };
         if count < FEWEST || typical > HALF_FULL && own_part > QUARTER && count < MOST {
             // A job or a busy host fills them for some seconds. So does a backlog, which shows no more than that they are too few.
             let seconds = if typical > TOO_FULL || growth > 1.0 || count < FEWEST { 3 } else { 20 };
             return Some(Call { urge: Urge::More, count: enough_for(typical).min(2 * count), seconds });
+        }
+        if resting > 0 {
+            // That outlasts a first rest.
+            return Some(Call { urge: Urge::Other, count: count + 1, seconds: 4 });
         }
         if own_part < QUARTER && count > FEWEST {
             let count = enough_for(typical.max(own_part).min(HAS_ROOM)).min(count - 1);
@@ -230,11 +242,22 @@ impl<'a> Field<'a> {
         Some(Call { urge: Urge::More, count, seconds: if may_move { 12 } else { seconds } })
     }
 
-    /// A relay whose machine is slow, is kept waiting by its host, or is taken by other work.
+    /// How many of some relays the others could do without.
+    pub fn spare(&self, relays: &[String]) -> usize {
+        let servers = || relays.iter().filter_map(|it| self.find(it));
+        let whole: f32 = servers().map(|it| it.fullness(it.relaying(self.demand.id))).sum();
+        let room = FULLEST_FOR_A_REST - median(servers().map(|it| self.other_work(it)));
+        servers().count().saturating_sub((whole / room.max(f32::EPSILON)).ceil() as usize)
+    }
+
+    /// A relay that rests, or whose machine is slow, is kept waiting by its host, or is taken by other work.
     fn misfit(&self, relays: &[String]) -> Option<&'a Server> {
         let all = relays.iter().filter_map(|it| self.find(it));
-        all.filter(|it| !self.can_bear(it) || it.is_kept_waiting() || fullness(it) > TOO_FULL)
-            .max_by(|one, other| fullness(one).total_cmp(&fullness(other)))
+        let rests = |it: &Server| self.resting.contains(&it.address);
+        all.filter(|it| rests(it) || !self.can_bear(it) || it.is_kept_waiting() || fullness(it) > TOO_FULL)
+            .max_by(|one, other| {
+                rests(one).cmp(&rests(other)).then(fullness(one).total_cmp(&fullness(other)))
+            })
     }
 
     /// Whether a server would be of any use as this database's relay.
@@ -287,6 +310,7 @@ impl<'a> Field<'a> {
             is_starved: server.is_starved,
             is_useless: !self.can_bear(server),
             has_failed: self.failed.contains(&server.address) || self.dropped.contains(&server.address),
+            is_resting: self.resting.contains(&server.address),
             has_busy_host: server.has_busy_host(),
             shares_machine: others.iter().filter(|it| host(&it.address) == host(&server.address)).count(),
             is_in_rack_of_failed: self.failed.iter().filter_map(|it| self.find(it)).any(is_in_its_rack),

@@ -320,7 +320,14 @@ impl Fleet {
                 relays.iter().map(|(relay, _)| (relay / self.shape.cell) as u16).chain(lenders.clone()),
             );
             let servers = Vec::from_iter(pools.into_iter().flat_map(|it| self.pool(it)));
-            let field = Field { demand, owner, servers: &servers, failed: &[], dropped: &dropped.clone() };
+            let field = Field {
+                demand,
+                owner,
+                servers: &servers,
+                failed: &[],
+                dropped: &dropped.clone(),
+                resting: &[],
+            };
             let addresses = |relays: &[(usize, u32)]| {
                 Vec::from_iter(relays.iter().map(|(relay, _)| self.machines[*relay].seen.address.clone()))
             };

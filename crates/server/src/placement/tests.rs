@@ -186,8 +186,14 @@ fn relays_are_added_early_for_a_load_that_is_rising() {
         let (mut sizer, owner) = (relaying::Sizer::default(), server("a", 1.0, &[0.5]));
         (0..30u8).find_map(|now| {
             let demand = &Demand { requests: 500.0 + rise * f32::from(now), ..demand(0.5) };
-            let field =
-                relaying::Field { demand, owner: &owner, servers: &servers, failed: &[], dropped: &[] };
+            let field = relaying::Field {
+                demand,
+                owner: &owner,
+                servers: &servers,
+                failed: &[],
+                dropped: &[],
+                resting: &[],
+            };
             sizer.next(Duration::from_secs(now.into()), &field, &relays, false)
         })
     };
@@ -196,8 +202,14 @@ fn relays_are_added_early_for_a_load_that_is_rising() {
 
 /// The first change to the relays of an owner's busiest database, and after how many seconds it comes.
 fn first_change(owner: &Server, servers: &[Server], relays: &[&str]) -> Option<(u64, relaying::Change)> {
-    let field =
-        relaying::Field { demand: &owner.report.databases[0], owner, servers, failed: &[], dropped: &[] };
+    let field = relaying::Field {
+        demand: &owner.report.databases[0],
+        owner,
+        servers,
+        failed: &[],
+        dropped: &[],
+        resting: &[],
+    };
     let (mut sizer, relays) =
         (relaying::Sizer::default(), Vec::from_iter(relays.iter().map(|it| it.to_string())));
     (0..100).find_map(|now| Some((now, sizer.next(Duration::from_secs(now), &field, &relays, false)?)))
@@ -220,8 +232,14 @@ fn a_database_that_a_large_machine_can_carry_gets_no_relays() {
 fn a_server_on_its_owners_cores_is_no_use_as_a_relay() {
     let on = |address, cores| server(address, 1.0, &[]).with(|it| it.core_set = Some(cores));
     let owner = on("127.0.0.1:1", 1);
-    let field =
-        relaying::Field { demand: &demand(0.6), owner: &owner, servers: &[], failed: &[], dropped: &[] };
+    let field = relaying::Field {
+        demand: &demand(0.6),
+        owner: &owner,
+        servers: &[],
+        failed: &[],
+        dropped: &[],
+        resting: &[],
+    };
     let all = [on("127.0.0.1:2", 1), on("127.0.0.2:1", 1), on("127.0.0.1:2", 2), on("10.0.0.1:1", 1)];
     assert_eq!(all.map(|it| field.can_bear(&it)), [false, false, true, true]);
 }
@@ -249,6 +267,7 @@ fn a_relay_that_has_failed_is_not_replaced_from_its_own_rack() {
         servers: &servers,
         failed: &failed,
         dropped: &[],
+        resting: &[],
     };
     assert_eq!(field.best_to_add(&[]).unwrap().address, "far");
 }

@@ -237,6 +237,7 @@ impl Relay<'_> {
                 Down::Expelled(client) => uplink.hear_expelled(client),
                 Down::Job(number, job) => jobs.start(number, pushed.job(job), uplink.clone()),
                 Down::Cancel(number) => jobs.cancel(number),
+                Down::Echo => uplink.tell(&Up::Echo),
                 Down::Attached(_) | Down::Detached(_) => return Err(End::astray("it is attached already")),
             }
             tokio::task::consume_budget().await;

@@ -147,6 +147,7 @@ impl OwnerEnd {
                 self.trunk.put(&Down::Vouch(self.vouch(ask)));
             }
             Up::Done(job, outcome) => self.trunk.jobs.finish(job, outcome),
+            Up::Echo => self.trunk.echoes.lock().hear(tokio::time::Instant::now()),
         }
     }
 

@@ -4,6 +4,7 @@
 //! [`OwnerEnd`] acts on what comes up. None of them has a socket, or waits for a relay: `net/trunks.rs` does the I/O.
 
 mod client;
+mod echoes;
 mod end;
 mod gap;
 mod jobs;

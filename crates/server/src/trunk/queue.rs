@@ -8,6 +8,7 @@ use pagefold_protocol::{Refusal, frame};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::echoes::Echoes;
 use super::jobs::OpenJobs;
 use crate::request::reply::Peer;
 
@@ -24,6 +25,7 @@ pub struct Trunk {
     /// Whether clients may be sent there.
     pub is_serving: AtomicBool,
     pub(super) jobs: OpenJobs,
+    pub(super) echoes: Mutex<Echoes>,
     wire: Arc<dyn Peer>,
     /// `None` once it has ended.
     queue: Mutex<Option<Queue>>,
@@ -48,6 +50,7 @@ impl Trunk {
             relay,
             is_serving: false.into(),
             jobs: OpenJobs::default(),
+            echoes: Mutex::default(),
             wire,
             queue,
             is_held,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use pagefold_history::Commit;
 use pagefold_protocol::trunk::Down;
@@ -9,6 +10,7 @@ use pagefold_protocol::{Refusal, frame};
 use pagefold_store::Write;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 use super::Trunk;
 use super::warmth::Warmth;
@@ -96,6 +98,19 @@ impl Trunks {
     /// The addresses of the relays that clients may be sent to.
     pub fn relays(&self) -> Vec<String> {
         self.serving().iter().map(|it| it.relay.clone()).collect()
+    }
+
+    /// Times a trip to each of those.
+    pub fn send_echoes(&self) {
+        for trunk in self.serving().iter().filter(|it| it.echoes.lock().send(Instant::now())) {
+            trunk.put(&Down::Echo);
+        }
+    }
+
+    /// How long each one's have taken since the last call.
+    pub fn take_delays(&self) -> impl Iterator<Item = (String, Option<Duration>)> {
+        let take = |it: Arc<Trunk>| (it.relay.clone(), it.echoes.lock().take_delay(Instant::now()));
+        self.serving().into_iter().map(take)
     }
 
     pub(super) fn serving(&self) -> Vec<Arc<Trunk>> {
