@@ -22,6 +22,9 @@ use super::bustle::Bustle;
 use crate::metrics::counters::LOG_WRITES;
 use crate::owner::{Acknowledgement, Batch, Owner};
 
+/// The writer wakes some eight times for a write, and on a small, busy machine would wait for a core each time.
+const NICENESS: i32 = -10;
+const FEW_CORES: usize = 4;
 /// How long a write is tried again: enough for the store to replace its leader a few times.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
@@ -84,9 +87,15 @@ impl Log {
         let (log, writer) = Self::new(store);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.expect("the log writer needs a few file descriptors");
-        let thread = std::thread::Builder::new()
-            .name("log".into())
-            .spawn(move || runtime.block_on(pagefold_store::vital(writer)));
+        let thread = std::thread::Builder::new().name("log".into()).spawn(move || {
+            // On Linux this is for one thread. Without the privilege it only waits longer for a core.
+            if std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= FEW_CORES)
+                && std::env::var_os("TRY_PLAIN_LOG_THREAD").is_none()
+            {
+                _ = rustix::process::nice(NICENESS);
+            }
+            runtime.block_on(pagefold_store::vital(writer))
+        });
         thread.expect("the log writer needs a thread");
         log
     }
