@@ -18,9 +18,11 @@ use crate::report;
 
 const MEASURE_FOR: Duration = Duration::from_secs(4);
 /// A leader that loses this part of its time, twice in a row, makes way for a member that loses less than half as much.
-const TOO_MUCH: f32 = 0.25;
+const TOO_MUCH: f32 = 0.2;
 /// One that is less idle than this has a busy database, or work of its own.
 const LEAST_IDLE: f32 = 0.55;
+/// But it will do if it is so much more idle than the leader, which is about what leading adds in a busy cell.
+const LEADERS_EXTRA: f32 = 0.25;
 /// The successor may lose as much once it has the work.
 const REST: Duration = Duration::from_secs(60);
 
@@ -70,29 +72,35 @@ async fn make_way(node: &Node) -> Result<bool> {
     }
     let ask = async |peer| Some((peer, report::stolen_time(&node.plan, peer).await.ok()?));
     let (own, peers) = tokio::join!(measure(), join_all(node.plan.peers(&node.me).map(ask)));
-    let own = own?.stolen;
+    let own = own?;
     let Some(successor) = successor(own, peers).filter(|_| node.links.are_calm()) else { return Ok(false) };
     tracing::info!(
         "{} steps down as leader, since its host takes {:.0}% of its time",
         node.me.name,
-        own * 100.0
+        own.stolen * 100.0
     );
     hand_over(node, &client(node, &node.me)?, successor).await.map(|()| true)
 }
 
-/// While a member is away, commits need both of the others anyway.
-fn successor<T>(own: f32, peers: Vec<Option<(T, Times)>>) -> Option<T> {
-    let mut peers = Option::<Vec<_>>::from_iter(peers)?;
-    peers.retain(|(_, theirs)| own >= TOO_MUCH && theirs.stolen < own / 2.0 && theirs.idle >= LEAST_IDLE);
-    peers.into_iter().max_by(|one, other| one.1.idle.total_cmp(&other.1.idle)).map(|(peer, _)| peer)
+/// While a member is away, commits need both of the others. But to follow takes half the time, so the robbed one keeps up again.
+fn successor<T>(own: Times, peers: Vec<Option<(T, Times)>>) -> Option<T> {
+    let least_idle = LEAST_IDLE.min(own.idle + LEADERS_EXTRA);
+    let is_better = |theirs: &Times| theirs.stolen < own.stolen / 2.0 && theirs.idle >= least_idle;
+    let better =
+        peers.into_iter().flatten().filter(|(_, theirs)| own.stolen >= TOO_MUCH && is_better(theirs));
+    better.max_by(|one, other| one.1.idle.total_cmp(&other.1.idle)).map(|(peer, _)| peer)
 }
 
 #[cfg(test)]
 #[test]
-fn the_lead_moves_only_to_a_much_quicker_machine_that_is_mostly_idle_in_a_whole_group() {
+fn the_lead_moves_only_to_a_much_quicker_machine_that_has_room_for_it() {
+    let own = |stolen, idle| Times { stolen, idle };
     let peer = |name, stolen, idle| Some((name, Times { stolen, idle }));
-    assert_eq!(successor(0.7, vec![peer("b", 0.02, 0.6), peer("c", 0.1, 0.8)]), Some("c"));
-    assert_eq!(successor(0.7, vec![peer("b", 0.6, 0.6), peer("c", 0.0, 0.3)]), None);
-    assert_eq!(successor(0.2, vec![peer("b", 0.0, 0.9), peer("c", 0.0, 0.9)]), None);
-    assert_eq!(successor(0.7, vec![None, peer("c", 0.0, 0.9)]), None);
+    assert_eq!(successor(own(0.7, 0.2), vec![peer("b", 0.02, 0.6), peer("c", 0.1, 0.8)]), Some("c"));
+    assert_eq!(successor(own(0.7, 0.2), vec![peer("b", 0.6, 0.6), peer("c", 0.0, 0.3)]), None);
+    assert_eq!(successor(own(0.15, 0.2), vec![peer("b", 0.0, 0.9), peer("c", 0.0, 0.9)]), None);
+    // A busy cell's followers are only half idle.
+    assert_eq!(successor(own(0.5, 0.05), vec![peer("b", 0.4, 0.2), peer("c", 0.05, 0.45)]), Some("c"));
+    assert_eq!(successor(own(0.5, 0.5), vec![peer("b", 0.4, 0.2), peer("c", 0.05, 0.45)]), None);
+    assert_eq!(successor(own(0.7, 0.2), vec![None, peer("c", 0.0, 0.9)]), Some("c"));
 }
