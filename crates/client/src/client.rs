@@ -11,6 +11,7 @@ use pagefold_protocol::stopwatch::Machine;
 use crate::busy::{BusyHandler, GRACE};
 use crate::cache::Cache;
 use crate::net::{Credentials, Departure, Network};
+use crate::reports::Reports;
 use crate::statement_prefetch::KeyModels;
 use crate::statement_stats::StatementStats;
 use crate::unsettled::Unsettled;
@@ -46,6 +47,7 @@ pub(crate) struct Process {
     pub known_validation_modes: KnownValidationModes,
     pub key_models: KeyModels,
     pub unsettled: Unsettled,
+    pub reports: Reports,
     /// How many prefetches are under way.
     pub prefetches: AtomicUsize,
     random: u128,
@@ -119,6 +121,7 @@ impl Process {
             known_validation_modes: KnownValidationModes::default(),
             key_models: KeyModels::default(),
             unsettled: Unsettled::default(),
+            reports: Reports::default(),
             prefetches: AtomicUsize::new(0),
             random: u128::from_le_bytes(random),
             commits: AtomicU64::new(0),

@@ -3,9 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pagefold_protocol::fallbacks::StatementCounts;
-use pagefold_protocol::transaction::Request;
 
-use crate::net::{Departure, Remote};
+use crate::reports::Report;
 
 /// A connection reports at the end of a transaction, but no more often than this, and again as it closes.
 const REPORT_EVERY: Duration = Duration::from_secs(5);
@@ -31,17 +30,12 @@ impl Fallbacks {
         &self.last_reason
     }
 
-    pub fn report_if_due(&mut self, remote: &mut Remote, departure: impl FnOnce() -> Departure) {
-        if !self.unreported.is_empty() && self.reported_at.is_none_or(|then| then.elapsed() >= REPORT_EVERY) {
-            self.report(remote, departure());
-        }
+    pub fn is_due(&self) -> bool {
+        !self.unreported.is_empty() && self.reported_at.is_none_or(|then| then.elapsed() >= REPORT_EVERY)
     }
 
-    /// A report that can't be sent at once is dropped.
-    pub fn report(&mut self, remote: &mut Remote, departure: Departure) {
-        if !self.unreported.is_empty() {
-            remote.tell_by(&Request::Report(std::mem::take(&mut self.unreported)), departure);
-            self.reported_at = Some(Instant::now());
-        }
+    pub fn take_report(&mut self) -> Report {
+        self.reported_at = Some(Instant::now());
+        Report { counts: std::mem::take(&mut self.unreported), ..Report::default() }
     }
 }

@@ -23,6 +23,7 @@ mod process_id;
 mod read_use;
 mod recovery;
 mod region;
+mod reports;
 mod restore;
 mod scouts;
 mod session;

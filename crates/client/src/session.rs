@@ -20,6 +20,7 @@ use crate::client::Process;
 use crate::fallbacks::Fallbacks;
 use crate::net::{Call, Deadline, Hindrance, Outcome, Remote, Retry, is_for_reader};
 use crate::prefetch::Predictor;
+use crate::reports::Report;
 use crate::statement_prefetch::{Occasion, StatementPrefetcher};
 use crate::statement_stats::Prediction;
 use crate::write_predictor::RetryState;
@@ -165,6 +166,24 @@ impl ClientSession {
     pub fn own_terms(&self, told: Option<ValidationMode>) -> Option<ValidationMode> {
         let told = told.filter(|_| self.writers == Writers::Many)?;
         Some(if self.is_spared_lock { ValidationMode { ids: Ids::Exact, ..told } } else { told })
+    }
+
+    pub fn report(&mut self, report: Report) {
+        self.process.reports.add(report, &mut self.remote, self.process.departure_of_reports());
+    }
+
+    pub fn report_counts_if_due(&mut self) {
+        if self.fallbacks.is_due() {
+            let report = self.fallbacks.take_report();
+            self.report(report);
+        }
+    }
+
+    /// Sends all that is unreported, as the connection closes.
+    pub fn report_last(&mut self) {
+        let report = self.fallbacks.take_report();
+        self.report(report);
+        self.process.reports.flush(&mut self.remote, self.process.departure_of_reports());
     }
 
     /// What the process has learned of the statement with this fingerprint.

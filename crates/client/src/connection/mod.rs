@@ -16,7 +16,8 @@ use pagefold_transaction::{FileState, Idle, Plan, RowTransaction, Start, Transac
 use crate::advice::{Opening, TransactionAdvice};
 use crate::busy::{BusyWait, NoWait};
 use crate::context::{Reservation, TransactionContext};
-use crate::net::{Departure, Hindrance, Remote};
+use crate::net::{Hindrance, Remote};
+use crate::reports::Report;
 use crate::session::ClientSession;
 use crate::{At, BusyHandler, Client, Error, Purpose, Statements, Stats, fill_standard_streams};
 
@@ -234,8 +235,7 @@ impl Connection {
                 context.advice.rows.learn(context.session, file, rows);
             }
             context.session.remote.pin_snapshot(fixed.then_some(file.snapshot().version));
-            let ClientSession { fallbacks, remote, process, .. } = context.session;
-            fallbacks.report_if_due(remote, || process.departure_of_reports());
+            context.session.report_counts_if_due();
         }
         context.release_turn();
         match keeps_cache {
@@ -393,7 +393,7 @@ impl Connection {
         let plan = ready.and_then(|()| Plan::new(transaction, &mut context));
         if context.session.process.has_many_databases() {
             // The next request over this link may be far off.
-            context.session.fallbacks.report_if_due(&mut context.session.remote, || Departure::WithNext);
+            context.session.report_counts_if_due();
         }
         let result =
             plan.and_then(|plan| context.save(transaction, plan, busy_handler)).inspect_err(|error| {
@@ -549,9 +549,7 @@ impl Connection {
     /// Tells the owner what its statements have cost, if that can be done at once.
     pub fn report_costs(&mut self, costs: crate::usage::Costs) {
         if self.session.process.is_current() {
-            self.session
-                .remote
-                .tell_by(&Request::ReportCosts(costs), self.session.process.departure_of_reports());
+            self.session.report(Report { costs, ..Report::default() });
         }
     }
 
@@ -606,9 +604,7 @@ impl Drop for Connection {
     fn drop(&mut self) {
         self.end();
         if self.session.process.is_current() {
-            self.session
-                .fallbacks
-                .report(&mut self.session.remote, self.session.process.departure_of_reports());
+            self.session.report_last();
         }
         if self.fixed && self.session.process.is_current() {
             self.session.remote.pin_snapshot(None);

@@ -73,7 +73,7 @@ impl<R> Batches<R> {
 
     /// When the next batch may leave, if there is anything for it.
     pub fn due(&self) -> Option<Instant> {
-        let earliest = self.last_sent + self.gap.saturating_sub(TIMER_LAG);
+        let earliest = self.last_sent + self.current_gap().saturating_sub(TIMER_LAG);
         match self.is_awaited || self.would_ask() {
             true => Some(earliest),
             false => self.unawaited_since.map(|since| earliest.max(since + LEISURE)),
@@ -114,6 +114,18 @@ impl<R> Batches<R> {
         asked.chain(std::mem::take(&mut self.unasked)).collect()
     }
 
+    /// Each packet costs an owner about the same, whether or not it has time to read it. So one that is slow to answer gets fewer.
+    /// journal/packets.md has the figures.
+    fn current_gap(&self) -> Duration {
+        static TRY_GAP: std::sync::LazyLock<Option<String>> =
+            std::sync::LazyLock::new(|| std::env::var("TRY_GAP").ok());
+        match TRY_GAP.as_deref() {
+            Some("fixed") => self.gap,
+            Some("wide") => self.gap * (self.asked.len() as u32 + 1),
+            _ => self.gap * self.asked.len().max(1) as u32,
+        }
+    }
+
     fn would_ask(&self) -> bool {
         (self.is_question_due || !self.unasked.is_empty()) && self.asked.len() < MOST_ASKS
     }
@@ -146,6 +158,22 @@ mod tests {
         assert_eq!(batches.take(now + gap / 3), None);
         assert_eq!(batches.take(now + gap).unwrap(), b"onetwo");
         assert_eq!(batches.due(), None);
+    }
+
+    #[test]
+    fn the_gap_widens_while_questions_are_open() {
+        let (mut now, gap) = (Instant::now(), Duration::from_millis(3));
+        let mut batches = Batches { gap, ..Batches::new(now) };
+        for gaps in [1, 1, 2, 3] {
+            batches.hold((), None);
+            now += gaps * gap - TIMER_LAG;
+            assert_eq!(batches.due(), Some(now));
+            batches.take(now).unwrap();
+        }
+        batches.push(b"commit");
+        assert_eq!(batches.due(), Some(now + 4 * gap - TIMER_LAG));
+        while batches.answer().is_some() {}
+        assert_eq!(batches.due(), Some(now + gap - TIMER_LAG));
     }
 
     #[test]

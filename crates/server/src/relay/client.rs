@@ -184,7 +184,7 @@ impl Client {
             (Kept::Commit(handle, seen), Ok(Answer::Transaction(Saved { snapshot, changes, .. }))) => {
                 RELAYED_COMMITS.inc();
                 self.note_holder(handle, false);
-                *changes = self.served().reader.changes(seen, snapshot.version);
+                *changes = self.served().reader.changes(self.since(seen), snapshot.version);
             }
             _ => {}
         }

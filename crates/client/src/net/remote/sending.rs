@@ -128,6 +128,11 @@ impl Remote {
         self.route.gates.is_any_narrow()
     }
 
+    /// Whether the process has a relay at hand for the database.
+    pub fn has_relays(&self) -> bool {
+        self.route.relays.ready_besides(None).is_some()
+    }
+
     /// What may be keeping a request to begin that has been sent. It leaves the owner's admission queue with `GiveUp`.
     pub fn overload(&self) -> Option<Hindrance> {
         let cause = self.gate().overload()?;
