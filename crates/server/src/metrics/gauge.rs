@@ -107,6 +107,7 @@ impl Counters {
             running,
             waiting,
             stolen: 0.0,
+            speed: speed(),
         };
         usage.slowed(busy, stolen, (used + nodes - busy).max(0.0))
     }
@@ -116,6 +117,18 @@ impl Counters {
         let group = has_quota.then(|| std::fs::read_to_string("/proc/self/cgroup").ok());
         xxh3_64(format!("{:?} {group:?}", self.cores.keys()).as_bytes())
     }
+}
+
+/// Times some 0.1 ms of branches and loads, like a server's own work. The best of a few tries has met no interrupt.
+fn speed() -> Option<f32> {
+    let processor_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).ok();
+    let time = |seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (numbers, began) = ([(); 512].map(|()| rng.u32(..)), processor_time()?);
+        std::hint::black_box(BTreeMap::from_iter(numbers.map(|it| (it.to_string(), it))));
+        processor_time()?.checked_sub(began).filter(|it| !it.is_zero())
+    };
+    Some((0..3).filter_map(time).min()?.as_secs_f32().recip())
 }
 
 fn time_of(ticks: u64) -> Duration {

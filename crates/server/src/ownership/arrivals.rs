@@ -26,6 +26,8 @@ pub struct Arrival {
     pub time: Timestamp,
     /// In words, unless this is its first owner.
     pub why: Option<String>,
+    /// If it was handed over.
+    pub reason: Option<Reason>,
     /// Where an operator has put it.
     pub assigned: Option<ServerKey>,
     /// Whether the last owner's record has been taken into account.
@@ -41,7 +43,7 @@ impl Arrival {
             OwnershipState::Held { server, .. } => format!("from {server}, which had stopped"),
             _ => "its last owner gave it up".into(),
         };
-        Self { time, why: (!is_first).then_some(why), assigned: None, is_complete: is_first }
+        Self { time, why: (!is_first).then_some(why), reason: None, assigned: None, is_complete: is_first }
     }
 }
 
@@ -85,6 +87,7 @@ impl Placed {
             && epoch.next() == entry.owner.history().epoch()
         {
             arrival.why = Some(format!("from {from}, since {}", reason.words()));
+            arrival.reason = Some(*reason);
         }
     }
 }

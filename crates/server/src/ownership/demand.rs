@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::owner::Owner;
 use crate::ownership::{Appointment, Arrival, Successor};
-use crate::placement::{Demand, ServerKey, UNTIL_MEASURED, smooth};
+use crate::placement::{BETWEEN_MOVES_FOR_SPEED, Demand, Reason, ServerKey, UNTIL_MEASURED, smooth};
 
 /// A database comes into use with requests in so many of eight seconds, and goes out of use after a minute without any.
 const SECONDS_UNTIL_IN_USE: u32 = 4;
@@ -134,6 +134,11 @@ impl Tracker {
     /// Whether the planner can know the database as it is now.
     pub fn is_settled(&self) -> bool {
         self.settles.elapsed().as_secs() >= UNTIL_MEASURED.into()
+    }
+
+    /// Whether it has lately come here for a faster processor.
+    pub fn has_come_for_speed(&self) -> bool {
+        self.arrival.reason == Some(Reason::SlowProcessor) && self.settles.elapsed() < BETWEEN_MOVES_FOR_SPEED
     }
 
     /// Has the planner treat the database as one that comes after so long.

@@ -111,6 +111,7 @@ impl Handovers {
             return;
         };
         let outcome = match task {
+            Task::Move(Reason::SlowProcessor) if entry.tracker.lock().has_come_for_speed() => Ok(()),
             Task::Move(reason) => self.hand_over(&entry, &other, reason).await,
             // One of those stands by.
             Task::AppointStandby if !entry.tracker.lock().relays.is_empty() => Ok(()),

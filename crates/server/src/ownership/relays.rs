@@ -28,6 +28,7 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 const ECHO_EVERY: Duration = Duration::from_millis(50);
 /// A database with so many requests a second looks whether an earlier owner has left it relays.
 const TO_LOOK_FOR_ROSTER: u64 = 100;
+static NO_LOG: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_NO_LOG_OF_DELAYS").is_some());
 static NO_REST: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_NO_REST").is_some());
 /// How often a relay reads the roster while it has no owner to tell it of a change.
 const READ_EVERY: Duration = Duration::from_secs(3);
@@ -216,6 +217,11 @@ impl<'a> Team<'a> {
             servers.iter().any(|it| it.address == post.address) || !planner.members.is_in_touch()
         };
         self.time(handovers, &staying(&posts));
+        if is_timed(handovers, &self.entry) && !*NO_LOG && self.formed.elapsed().as_millis() % 2000 < 260 {
+            let speeds =
+                Vec::from_iter(servers.iter().map(|it| (&it.address, it.report.speed.map(|it| it as u32))));
+            tracing::info!(%database, delays_ms = ?self.paces.delays(), resting = ?self.paces.resting(), self.spare, ?speeds, "timed relays");
+        }
         posts.retain_mut(|post| self.follow(post, &attached, is_up(post)));
         self.resize(&mut posts, &attached, handovers, count, &servers);
 
@@ -261,9 +267,6 @@ impl<'a> Team<'a> {
         let is_timed = is_timed(handovers, &self.entry);
         let delays = self.entry.owner.trunks.take_delays().filter(|(it, _)| is_timed && staying.contains(it));
         self.paces.review(self.formed.elapsed(), delays, self.spare);
-        if is_timed && std::env::var_os("TRY_LOG_DELAYS").is_some() && fastrand::u8(..4) == 0 {
-            tracing::info!(delays_ms = ?self.paces.delays(), resting = ?self.paces.resting(), self.spare, "timed relays");
-        }
     }
 
     fn resting(&self) -> Vec<String> {

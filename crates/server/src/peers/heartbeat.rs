@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -114,9 +114,9 @@ impl Heartbeat {
             leads.iter().flat_map(|group| &group.urls).filter_map(|url| url.rsplit("://").next());
         let votes = members.any(|member| host(member) == host(&self.address));
         leads.retain(|group| group.store.leader().map(host) == Some(host(&self.address)));
-        let (headroom, stolen, stolen_now) = {
+        let (headroom, stolen, stolen_now, speed) = {
             let (assessor, headroom) = &*self.assessment.lock();
-            (*headroom, assessor.stolen(), assessor.stolen_now())
+            (*headroom, assessor.stolen(), assessor.stolen_now(), assessor.speed())
         };
         let busiest = databases.first().and_then(|first| entries.iter().find(|it| it.id() == first.id));
         let relays = busiest.into_iter().flat_map(|it| it.tracker.lock().relays.clone());
@@ -135,6 +135,7 @@ impl Heartbeat {
             votes,
             stolen,
             stolen_now,
+            speed: speed.filter(|_| self.groups.upgrade().is_complete(ProtocolVersion::V8)),
             relay_homes: relay_homes.into_iter().collect(),
             core_set: *self.core_set.lock(),
         };

@@ -3,6 +3,8 @@
 //! It errs on the side of leaving databases where they are. Only idle time counts as room, though a scheduler would give a
 //! newcomer its share of a busy core. But a server counts as overloaded only if it wants much time itself.
 
+use std::collections::VecDeque;
+
 use super::{Headroom, Strain};
 
 /// How much of a smoothed figure comes from the last second.
@@ -23,6 +25,8 @@ const LEAST_BUSY: f32 = 0.15;
 /// How much of the stolen part comes from the last second, and what is left of a bad spell after one. Half is gone in two minutes.
 const LATEST_WEIGHT_IN_STOLEN: f32 = 0.15;
 const STOLEN_KEPT: f32 = 0.994;
+/// A processor's speed is known after the first of these seconds, and is that of the second.
+const SECONDS_FOR_SPEED: [usize; 2] = [8, 32];
 const NEARLY_FULL: f32 = 0.85;
 /// These say for what part of the time the busiest reactor is running or waiting for a core.
 const IN_DEMAND: f32 = 0.3;
@@ -59,6 +63,8 @@ pub struct Usage {
     pub foreign: f32,
     /// The part of the time that its machine's programs wanted, which the host has given to others.
     pub stolen: f32,
+    /// How many times a second one core could do a set piece of work.
+    pub speed: Option<f32>,
 }
 
 impl Usage {
@@ -74,6 +80,7 @@ impl Usage {
         carried: 0.0,
         foreign: 0.0,
         stolen: 0.0,
+        speed: None,
     };
 
     /// The same on a machine whose programs have had `busy` cores, and whose host has `stolen` more from them. Some kernels
@@ -107,6 +114,8 @@ pub struct Assessor {
     stolen: [f32; 2],
     /// That of each of the last seconds.
     stolen_each_second: [f32; 11],
+    /// That of each of the last seconds, the latest last.
+    speeds: VecDeque<f32>,
 }
 
 /// Takes one second's figure into an average, and returns that.
@@ -119,6 +128,13 @@ pub(super) fn median(values: impl Iterator<Item = f32>) -> f32 {
     let mut all = Vec::from_iter(values);
     all.sort_by(f32::total_cmp);
     all.get(all.len() / 2).map_or(0.0, |upper| (upper + all[(all.len() - 1) / 2]) / 2.0)
+}
+
+/// It is 0 if there are none.
+pub(super) fn upper_quartile(values: impl Iterator<Item = f32>) -> f32 {
+    let mut all = Vec::from_iter(values);
+    all.sort_by(f32::total_cmp);
+    all.get(all.len() * 3 / 4).copied().unwrap_or_default()
 }
 
 impl Assessor {
@@ -168,6 +184,8 @@ impl Assessor {
         *peak = lately.max(*peak * STOLEN_KEPT);
         self.stolen_each_second.rotate_right(1);
         self.stolen_each_second[0] = usage.stolen;
+        self.speeds.extend(usage.speed);
+        self.speeds.drain(..self.speeds.len().saturating_sub(SECONDS_FOR_SPEED[1]));
 
         let most = if self.late_seconds >= SECONDS_UNTIL_SHUNNED { load } else { f32::MAX };
         let usual = self.usual_supply.get_or_insert(supply);
@@ -192,6 +210,11 @@ impl Assessor {
     /// The same in the typical one of the last eleven seconds. It knows nothing of a spell that was short, or is over.
     pub fn stolen_now(&self) -> f32 {
         median(self.stolen_each_second.into_iter())
+    }
+
+    /// [`Usage::speed`] in the better of the last seconds. In the others it may have shared a physical core with its own work.
+    pub fn speed(&self) -> Option<f32> {
+        (self.speeds.len() >= SECONDS_FOR_SPEED[0]).then(|| upper_quartile(self.speeds.iter().copied()))
     }
 
     /// Whether the last second gave no sign of strain.

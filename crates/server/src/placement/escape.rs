@@ -8,7 +8,7 @@
 use super::relaying::HAS_ROOM;
 use super::relief::cost;
 use super::round::{Account, Round, cheapest};
-use super::{Demand, Reason};
+use super::{Demand, Reason, Server};
 
 /// How full a server may get by this.
 const FULLEST: f32 = 0.6;
@@ -64,7 +64,7 @@ impl<'a> Round<'a> {
         })
     }
 
-    /// The best of a database's relays. What that spends on it now will be free, and shows how fast its machine is.
+    /// The best of a database's relays. What that spends on it now will be free.
     fn successor_among_relays(&self, demand: &Demand, from: usize) -> Option<usize> {
         let offer = |(at, Account { server, load, .. }): (usize, &Account<'_>)| {
             let spent = server.relaying(demand.id);
@@ -72,7 +72,8 @@ impl<'a> Round<'a> {
                 && server.cores() >= self.accounts[from].server.cores()
                 && server.fullness(load - spent) <= HAS_ROOM
                 && !server.report.votes;
-            suits.then(|| (at, server.fullness(*load) + WARINESS * server.report.stolen))
+            let slowness = server.slowness_beside(self.accounts[from].server);
+            suits.then(|| (at, slowness + server.fullness(*load) + WARINESS * server.report.stolen))
         };
         cheapest(self.quicker_than(from).filter_map(offer))
     }
@@ -80,6 +81,7 @@ impl<'a> Round<'a> {
     fn refuge_for(&self, demand: &Demand, from: usize, growth: f32) -> Option<usize> {
         let wariness = if is_very_busy(demand) { WARINESS } else { 0.0 };
         let fit = self.quicker_than(from).filter(|(_, it)| it.fullness_with(demand, growth) <= FULLEST);
-        cheapest(fit.map(|(at, it)| (at, cost(it, demand, growth) + wariness * it.server.report.stolen)))
+        let risk = |it: &Server| it.report.stolen + it.slowness_beside(self.accounts[from].server) / WARINESS;
+        cheapest(fit.map(|(at, it)| (at, cost(it, demand, growth) + wariness * risk(it.server))))
     }
 }

@@ -67,6 +67,7 @@ impl Round<'_> {
         };
         let cost = |there: &Account<'_>| {
             FORESEEN_GROWTH * there.load - there.supply()
+                + FORESEEN_GROWTH * demand.cores * there.server.slowness_beside(here.server)
                 + LEADS * there.server.report.leads.len() as f32
                 + IS_IN_OTHER_CELL * f32::from(there.server.key.home != demand.group)
         };

@@ -18,6 +18,7 @@ mod report;
 mod round;
 #[cfg(test)]
 mod simulation;
+mod speed;
 #[cfg(test)]
 mod tests;
 mod tidying;
@@ -27,3 +28,4 @@ pub use pace::Paces;
 pub use plan::{Plan, Reason, Step, Task};
 pub use report::{Demand, Headroom, Relayed, Report, Server, ServerKey, Strain, host};
 pub use round::UNTIL_MEASURED;
+pub use speed::BETWEEN_MOVES_FOR_SPEED;

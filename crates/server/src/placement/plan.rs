@@ -10,16 +10,13 @@ use pagefold_format::DatabaseId;
 use serde::{Deserialize, Serialize};
 
 use super::round::{Move, Round};
-use super::{Server, ServerKey, Strain, choice};
+use super::{Server, choice};
 
 /// Longer than it takes for an order to be carried out, or to show in a report.
 const UNTIL_REPORTED: Duration = Duration::from_secs(8);
 /// A new standby copies its database, so it is left alone for this long.
 const STANDBY_KEPT_FOR: Duration = Duration::from_secs(60);
 const STANDBYS_IN_A_ROUND: usize = 2;
-/// So many calm seconds make up for a strained one.
-const CALM_FOR_STRAIN: u32 = 10;
-const MOST_REMEMBERED: Duration = Duration::from_secs(20);
 
 /// Why a database moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +35,8 @@ pub enum Reason {
     Growing,
     /// Only servers of version 7 report what calls for this, and only once the upgrade is complete.
     BusyHost,
+    /// Likewise, for version 8.
+    SlowProcessor,
 }
 
 impl Reason {
@@ -47,7 +46,7 @@ impl Reason {
         match self {
             Shutdown | Overload | Starvation | Outgrown | MakingRoom => true,
             Operator | BackToAssigned | BackToCell | BesideLeader | FullCache | FewerWrites | Growing
-            | BusyHost => false,
+            | BusyHost | SlowProcessor => false,
         }
     }
 
@@ -67,6 +66,7 @@ impl Reason {
             Self::FewerWrites => "fewer owners cost etcd fewer writes",
             Self::Growing => "that machine was filling up",
             Self::BusyHost => "that machine's host kept it waiting",
+            Self::SlowProcessor => "this machine has a faster processor",
         }
     }
 }
@@ -93,9 +93,6 @@ pub struct Plan {
     standbys_kept_until: BTreeMap<DatabaseId, Duration>,
     needs_loan: bool,
     has_funnels: bool,
-    /// For how long each server has lately been strained. Spells add up, since one that is a little too slow has many short ones.
-    strained_for: BTreeMap<ServerKey, Duration>,
-    last_round: Option<Duration>,
 }
 
 impl Plan {
@@ -126,25 +123,17 @@ impl Plan {
         let of = |it: &Server| {
             Vec::from_iter(it.report.relay_homes.iter().copied().filter(|home| *home != it.key.home))
         };
-        pool.iter().filter(|it| it.is_kept_waiting()).flat_map(of).collect()
+        pool.iter().filter(|it| it.is_kept_waiting() || it.is_pressed()).flat_map(of).collect()
     }
 
     /// What the servers of the pool `home` should do now. Any others among `servers` may be given databases.
     pub fn next_steps<'a>(&mut self, now: Duration, home: u16, servers: &'a [Server]) -> Vec<Step<'a>> {
         self.follow_moves(now, servers);
         let mut round = Round::new(home, servers, self.moves.values().map(|(each, _)| *each));
-        let passed = now - self.last_round.replace(now).unwrap_or(now);
-        for account in &mut round.accounts {
-            let before = self.strained_for.get(&account.server.key).copied().unwrap_or_default();
-            account.strained_for = match account.strain() > Some(Strain::Calm) {
-                true => (before + passed).min(MOST_REMEMBERED),
-                false => before.saturating_sub(passed / CALM_FOR_STRAIN),
-            };
-        }
-        self.strained_for = round.accounts.iter().map(|it| (it.server.key, it.strained_for)).collect();
         let is_relieved = round.relieve_all(self.needs_loan);
         let have_escaped = round.leave_busy_hosts();
         self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved || !have_escaped;
+        round.leave_slow_processors();
         round.leave_room_for_relayed();
         round.tidy(self.has_funnels);
         let mut steps = Vec::new();

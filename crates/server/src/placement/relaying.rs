@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::assessment::median;
+use super::assessment::{median, upper_quartile};
 use super::choice::{ALIKE, lot};
 use super::{Demand, Server, Strain, host};
 
@@ -22,6 +22,8 @@ const AIMED_AT: f32 = 0.4;
 const QUARTER: f32 = 0.25;
 /// A server that is fuller with other work gets a relay only for want of another.
 pub(super) const HAS_ROOM: f32 = 0.3;
+/// A processor is slow if it has less than this part of the speed of the better ones.
+const SLOW: f32 = 0.85;
 /// A large machine needs only this part idle, or a core if that is more, to ride out a fold.
 const SLACK: f32 = 0.2;
 /// The part of a machine's limit that a database has to take by itself.
@@ -179,6 +181,7 @@ struct Flaws {
     is_beside_leader: bool,
     /// It has an etcd member, or a part in another busy database.
     is_taken: bool,
+    has_slow_processor: bool,
     /// The standby has the pages already, and is to take over with a relay's cache.
     is_not_standby: bool,
     /// As `shares_machine`.
@@ -281,19 +284,21 @@ impl<'a> Field<'a> {
             .servers
             .iter()
             .filter(|it| it.address != self.owner.address && !relays.contains(&it.address));
+        let good_speed = self.good_speed();
         let judged = free.map(|server| {
             let cost = self.other_work(server).min(1.0)
                 + 2.0 * server.report.stolen
                 + ALIKE * lot(self.demand.id, server);
-            (server, self.flaws(server, relays), cost)
+            (server, self.flaws(server, relays, good_speed), cost)
         });
         judged.min_by(|one, other| one.1.cmp(&other.1).then(one.2.total_cmp(&other.2))).map(|it| it.0)
     }
 
     /// The one of some relays that would be missed least. One that no longer reports is the first.
     pub fn best_to_remove<'r>(&self, relays: &'r [String]) -> Option<&'r String> {
+        let good_speed = self.good_speed();
         relays.iter().max_by_key(|address| {
-            let flaws = self.find(address).map(|server| self.flaws(server, relays));
+            let flaws = self.find(address).map(|server| self.flaws(server, relays, good_speed));
             (flaws.is_none(), flaws)
         })
     }
@@ -302,7 +307,11 @@ impl<'a> Field<'a> {
         self.servers.iter().find(|it| it.address == address)
     }
 
-    fn flaws(&self, server: &Server, relays: &[String]) -> Flaws {
+    fn good_speed(&self) -> f32 {
+        upper_quartile(self.servers.iter().filter_map(|it| it.report.speed))
+    }
+
+    fn flaws(&self, server: &Server, relays: &[String], good_speed: f32) -> Flaws {
         let others = relays.iter().filter(|it| **it != server.address).filter_map(|it| self.find(it));
         let others = Vec::from_iter(others.chain([self.owner]));
         let is_in_its_rack = |it: &Server| it.fault_domain() == server.fault_domain();
@@ -319,6 +328,7 @@ impl<'a> Field<'a> {
             is_taken: server.report.votes
                 || server.owns_busy_database()
                 || server.report.relayed.iter().any(|it| it.id != self.demand.id),
+            has_slow_processor: server.report.speed.is_some_and(|it| it < SLOW * good_speed),
             is_not_standby: self.demand.standby != Some(server.key),
             shares_rack: others.iter().filter(|it| is_in_its_rack(it)).count(),
             is_in_other_cell: server.key.home != self.demand.group,

@@ -5,8 +5,6 @@
 //!
 //! A database that has relays, or is about to get them, stays where it is, and its neighbours leave.
 
-use std::time::Duration;
-
 use super::escape::is_very_busy;
 use super::relaying::is_candidate;
 use super::round::{Account, BARELY_FITS, FITS, NOTABLE, Round, UNTIL_MEASURED, cheapest};
@@ -23,8 +21,6 @@ const LARGER: f32 = 1.5;
 const ROOMIER: f32 = 1.2;
 /// A server as full as this has no room at all.
 const BRIMFUL: f32 = 0.95;
-/// An owner with relays that has been strained for so long may have a slow machine, and its best relay's is worth one try.
-const LASTING: Duration = Duration::from_secs(15);
 /// A database that takes less of a machine does not disturb it.
 const NEGLIGIBLE: f32 = 0.002;
 /// Nor does any, while the owner of a database with relays is no fuller than this. Each move stalls its clients.
@@ -144,21 +140,12 @@ impl<'a> Round<'a> {
 
     /// A server that can give a database much more than it has now, once smaller ones have left.
     fn larger_for(&self, demand: &Demand, from: usize, growth: f32, settles: bool) -> Option<usize> {
-        let (here, present) = (&self.accounts[from], self.accounts[from].server.report.headroom?);
+        let present = self.accounts[from].server.report.headroom?;
         let offer = |(at, account): (usize, &Account<'_>)| {
             let (headroom, mut cleared) = (account.server.report.headroom?, account.clone());
             self.making_way_for(demand, at).for_each(|it| cleared.remove(it));
             if self.is_relayed(demand) && headroom.cores <= present.cores {
-                // Its relays all do the same work, so the one that spends least has the fastest machine. It is warm, too.
-                let spent = account.server.relaying(demand.id);
-                let is_worth_a_try = here.strained_for >= LASTING
-                    && demand.has_strained.is_none()
-                    && spent > 0.0
-                    && headroom.cores == present.cores
-                    && !account.server.shares_cores_with(here.server)
-                    && !account.server.has_busy_host()
-                    && !account.server.report.votes;
-                return is_worth_a_try.then(|| (at, BRIMFUL + account.fullness()));
+                return None;
             }
             let is_larger = headroom.supply >= LARGER * present.supply
                 && headroom.capacity - cleared.load >= LARGER * demand.cores

@@ -74,6 +74,9 @@ pub struct Report {
     /// The pools of the relays that serve its busiest database.
     #[serde(skip)]
     pub relay_homes: Vec<u16>,
+    /// As in [`Assessor::speed`](super::Assessor::speed).
+    #[serde(skip)]
+    pub speed: Option<f32>,
 }
 
 /// What one database takes of a relay.
@@ -192,6 +195,11 @@ impl Server {
     /// Whether it is either, or may soon be again.
     pub fn has_busy_host(&self) -> bool {
         self.report.stolen >= SHUNNED_FROM || self.is_kept_waiting()
+    }
+
+    /// How many times as long its processor takes as another's, or 1 if that is not known.
+    pub fn slowness_beside(&self, other: &Self) -> f32 {
+        self.report.speed.zip(other.report.speed).map_or(1.0, |(own, others)| others / own)
     }
 
     /// Whether both draw on the same cores, so that neither can relieve the other.

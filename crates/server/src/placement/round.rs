@@ -1,7 +1,6 @@
 //! The books of one round of planning: what each server will carry once the moves so far have been made.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use pagefold_format::DatabaseId;
 
@@ -48,7 +47,6 @@ pub struct Account<'a> {
     pub bytes: u64,
     /// How many databases are on their way from it.
     pub leaving: usize,
-    pub strained_for: Duration,
 }
 
 impl Account<'_> {
@@ -120,7 +118,6 @@ impl<'a> Round<'a> {
             traffic: server.report.traffic,
             bytes: server.report.bytes,
             leaving: 0,
-            strained_for: Duration::ZERO,
         };
         let accounts = servers.iter().map(open).collect();
         // The relays may all be in pools that have not been read.

@@ -192,6 +192,7 @@ impl Fleet {
             idle: machine.cores - worked / kept,
             running: used / machine.cores,
             waiting: (busy.min(1.0) - used / machine.cores / kept).max(0.0) * busy.min(1.0),
+            speed: Some(1.0 / slowness),
             ..Usage::IDLE
         };
         let usage = usage.slowed(worked, worked / kept - worked, 0.0);
@@ -213,7 +214,7 @@ impl Fleet {
         if has_news || (self.now as usize + number).is_multiple_of(3) {
             machine.databases.sort_by(|one, other| other.demand.cores.total_cmp(&one.demand.cores));
             (report.headroom, report.stolen) = (Some(headroom), machine.assessor.stolen());
-            report.stolen_now = machine.assessor.stolen_now();
+            (report.stolen_now, report.speed) = (machine.assessor.stolen_now(), machine.assessor.speed());
             let team = machine.databases.first().and_then(|it| self.teams.as_ref()?.get(&it.demand.id));
             let serving = team.into_iter().flat_map(|it| &it.relays).filter(|(_, since)| *since <= self.now);
             report.relay_homes = serving.map(|(relay, _)| (relay / self.shape.cell) as u16).collect();
@@ -517,7 +518,8 @@ fn the_busiest_database_settles_on_noisy_machines_and_stays_put() {
         assert!(settled.is_some_and(|it| it <= 20) && most <= 9);
         // It leaves only a machine that is too slow for it.
         assert!(
-            moves.len() <= 2 && moves.iter().all(|(at, reason)| *at <= 10 || *reason == Reason::Outgrown)
+            moves.len() <= 2
+                && moves.iter().all(|(at, reason)| *at <= 10 || *reason == Reason::SlowProcessor)
         );
         assert!(all <= 90);
     }

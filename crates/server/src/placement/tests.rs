@@ -142,19 +142,47 @@ fn relay(address: &str, database: u64, cores: f32) -> Server {
 }
 
 #[test]
-fn a_database_with_relays_has_its_machine_to_itself_and_tries_one_other_if_that_stays_full() {
+fn a_database_with_relays_has_its_machine_to_itself() {
     let pool = |owner| [owner, relay("r", 50, 0.3), server("b", 1.0, &[])];
     assert_eq!(steps(&pool(server("a", 1.0, &[0.5, 0.1]))), ["10 to b: MakingRoom"]);
     assert_eq!(steps(&pool(server("a", 2.0, &[0.5, 0.1]))), NONE);
+}
 
-    for (has_strained, moves) in [(None, 1), (Some(1.0), 0)] {
-        let (mut plan, full) =
-            (Plan::default(), pool(server("a", 0.5, &[0.5]).with_each(|it| it.has_strained = has_strained)));
-        assert_eq!(
-            [0, 10, 20].map(|now| plan.next_steps(Duration::from_secs(now), 0, &full).len()),
-            [0, 0, moves]
-        );
-    }
+#[test]
+fn a_database_with_relays_moves_to_one_only_for_a_processor_that_is_measured_to_be_faster() {
+    let with = |capacity, [own, one, other]: [Option<f32>; 3]| {
+        let pool = [
+            (server("a", capacity, &[0.5]), own),
+            (relay("r", 50, 0.3), one),
+            (relay("s", 50, 0.3), other),
+            (server("cold", 1.0, &[]), Some(9.0)),
+        ];
+        steps(&pool.map(|(server, speed)| server.with(|it| it.speed = speed)))
+    };
+    assert_eq!(with(0.9, [1.0, 1.3, 1.5].map(Some)), ["50 to s: SlowProcessor"]);
+    assert_eq!(with(0.5, [1.0, 1.5, 1.3].map(Some)), ["50 to r: SlowProcessor"]);
+    assert_eq!(with(0.5, [1.0, 1.1, 0.7].map(Some)), NONE);
+    assert_eq!(with(0.5, [None, Some(2.0), None]), NONE);
+    assert_eq!(with(2.0, [1.0, 2.0, 2.0].map(Some)), NONE, "it has time to spare");
+}
+
+#[test]
+fn a_relay_goes_to_a_fast_processor() {
+    let servers = Vec::from_iter((0..12).map(|at| {
+        server(&format!("{at}:1"), 1.0, &[]).with(|it| it.speed = Some(if at % 3 == 0 { 1.5 } else { 1.0 }))
+    }));
+    let (owner, mut relays) = (server("a", 1.0, &[0.6]), Vec::new());
+    let field = relaying::Field {
+        demand: &demand(0.6),
+        owner: &owner,
+        servers: &servers,
+        failed: &[],
+        dropped: &[],
+        resting: &[],
+    };
+    (0..4).for_each(|_| relays.push(field.best_to_add(&relays).unwrap().address.clone()));
+    relays.sort();
+    assert_eq!(relays, ["0:1", "3:1", "6:1", "9:1"]);
 }
 
 #[test]

@@ -65,6 +65,7 @@ fn records_keep_their_bytes() {
     check_tagged::<pagefold_protocol::region::Attested>(ProtocolVersion::V7, "region-attested");
     check_tagged::<crate::ownership::roster::Roster>(ProtocolVersion::V7, "relays");
     check_tagged::<crate::ownership::Letter>(ProtocolVersion::V7, "letter");
+    check_tagged::<crate::ownership::Letter>(ProtocolVersion::V8, "letter");
     check_tagged::<crate::region::Record>(ProtocolVersion::V5, "region");
     check_tagged::<crate::region::Record>(ProtocolVersion::V8, "region");
     check_tagged::<pagefold_protocol::region::terms::Issued>(ProtocolVersion::V8, "region-term");

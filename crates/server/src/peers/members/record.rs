@@ -32,6 +32,9 @@ pub struct StoredMember {
     /// No server has it before the upgrade to version 7 is complete.
     #[serde(default, skip_serializing_if = "Trailing::is_absent")]
     since_version_7: Trailing<Relaying>,
+    /// Likewise, for version 8.
+    #[serde(default, skip_serializing_if = "Trailing::is_absent")]
+    speed: Trailing<f32>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -89,8 +92,8 @@ impl From<Member> for StoredMember {
         let mut report = Arc::unwrap_or_clone(report);
         let (relayed, relay_homes) =
             (std::mem::take(&mut report.relayed), std::mem::take(&mut report.relay_homes));
-        let Report { votes, core_set, stolen, stolen_now, .. } = report;
-        let may_relay = core_set.is_some() || !relayed.is_empty();
+        let Report { votes, core_set, stolen, stolen_now, speed, .. } = report;
+        let may_relay = core_set.is_some() || !relayed.is_empty() || speed.is_some();
         let relaying = Relaying {
             has_keyring: keyring.is_some(),
             relayed,
@@ -119,6 +122,7 @@ impl From<Member> for StoredMember {
                 }),
             ),
             since_version_7: Trailing::when(may_relay, relaying),
+            speed: speed.map_or(Trailing::Absent, Trailing::Present),
         }
     }
 }
@@ -134,6 +138,7 @@ impl From<StoredMember> for Member {
             since_version_5,
             keyring,
             since_version_7,
+            speed,
         }: StoredMember,
     ) -> Self {
         let is_starved = load == STARVED_LOAD;
@@ -147,7 +152,8 @@ impl From<StoredMember> for Member {
         } else {
             None
         };
-        report = Report { relayed, votes, core_set, stolen, stolen_now, relay_homes, ..report };
+        let speed = if let Trailing::Present(speed) = speed { Some(speed) } else { None };
+        report = Report { relayed, votes, core_set, stolen, stolen_now, relay_homes, speed, ..report };
         Self { address, load, is_starved, databases, reported, version, report: report.into(), keyring }
     }
 }
@@ -175,6 +181,7 @@ mod tests {
                     stolen: 0.5,
                     stolen_now: 0.25,
                     relay_homes: vec![9],
+                    speed: keyring.map(|_| 10.0),
                     ..Report::default()
                 }
                 .into(),
