@@ -11,9 +11,6 @@ use crate::Purpose;
 use crate::read_use::ReadUse;
 use crate::statement_stats::{Prediction, TreeStats};
 
-/// After this many losses in a row, a transaction's ids count on nobody.
-const LOSSES_BEFORE_CERTAINTY: u8 = 2;
-
 /// A statement that is being planned, and what is known of it.
 pub struct StatementAdvisor<'a, 'b, 'c> {
     pub context: &'a mut TransactionContext<'b>,
@@ -104,7 +101,6 @@ impl StatementAdvisor<'_, '_, '_> {
             is_last_statement: self.statement.is_autocommit,
             needs_certainty: self.statement.answers_early
                 || !self.may_be_marked(counter)
-                || self.context.advice.turn.losses() >= LOSSES_BEFORE_CERTAINTY
                 || prediction.needs_certainty(),
         }
     }

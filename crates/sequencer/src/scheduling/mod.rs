@@ -383,9 +383,7 @@ impl Scheduler {
         let writer = &self.writers[&id];
         let lease = writer.lease(self.lease).max(self.learned_lease(id, writer, now));
         self.slow_writers.lapsed(id, self.trees_used_by(id, writer).collect(), heard, lease);
-        let tables = Vec::from_iter(self.allocations.tables_of(id));
         self.end(id, now);
-        tables.into_iter().for_each(|table| self.allocations.excuse(id, table));
         self.lapsed = Some(id);
     }
 

@@ -11,6 +11,7 @@ use super::tuning::rows::{
     DURATION_MEMORY, LATEST_SENIORITY, LEAST_SENIORITY, MOST_SENIORITY, RETRY_HEAD_START, SENIORITY,
     WAITS_BEFORE_SENIORITY,
 };
+use super::tuning::stragglers::CROWD;
 use super::writer::{State, Wait, Writer};
 use super::{Scheduler, WriterId};
 
@@ -116,6 +117,10 @@ impl Scheduler {
     pub fn may_commit_rows(&mut self, id: WriterId, keys: &[Lock], now: Instant) -> bool {
         if !self.may_commit_ids(id, now) {
             return false;
+        }
+        // Its rows have gone to others, so either it or they will lose. A whole line of ids would wait with it to learn which.
+        if self.slow_writers.has_lapsed(id) && self.allocations.behind(id).nth(CROWD - 1).is_some() {
+            return true;
         }
         // Going first would make a holder lose, unless that has committed. A waiter has read nothing yet, and is only
         // delayed. But a stream of commits could starve it, so once it is behind one, the next goes after it.

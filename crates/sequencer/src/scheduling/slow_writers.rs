@@ -67,6 +67,11 @@ impl SlowWriters {
         self.lapses.entry(id).or_insert(Lapse { trees, heard, lease });
     }
 
+    /// Whether a writer has lost what it held, and not yet its attempt.
+    pub fn has_lapsed(&self, id: WriterId) -> bool {
+        self.lapses.contains_key(&id)
+    }
+
     /// A writer has lost an attempt.
     pub fn lost(&mut self, id: WriterId, now: Instant) {
         let Some(Lapse { trees, heard, lease }) = self.lapses.remove(&id) else { return };

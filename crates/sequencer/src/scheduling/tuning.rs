@@ -127,7 +127,7 @@ pub mod ids {
 
     /// A table's exact allocations have no limit, if this many commits take another number of ids than they foretold.
     pub const WRONG_COUNTS: Threshold = Threshold { once_in: 32, memory: 128 };
-    /// Nor have those of a process that has given back this many in a row.
+    /// Nor have those of a process that has left this many costly vacancies in a row.
     pub const RELEASES_BEFORE_DISTRUST: u8 = 2;
 
     /// A vacancy may wait for a new holder for as long as this many transactions take, before those behind it begin to lose.
@@ -152,7 +152,8 @@ pub mod ids {
     /// It is halved down to this when a holder commits who has had to take turns in another table. A longer line would gain
     /// nothing, and all of it could lose.
     pub const WINDOW_BEFORE_TURNS: usize = 2;
-    /// It shrinks by one for each holder that is dropped, and takes this many commits to grow again.
+    /// It shrinks by one for each holder that is dropped. Where that happens more than once in this many commits, it takes as
+    /// many to grow again.
     pub const COMMITS_FOR_EACH_DROP: usize = 64;
 
     /// The server's log tells how to loosen the ids, once writers have waited this long in all for their turns at them.

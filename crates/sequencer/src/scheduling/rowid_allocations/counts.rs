@@ -23,7 +23,7 @@ const FIRM_HABIT: u8 = u8::MAX;
 pub struct Counts {
     /// How often a holder takes another number of exact ids than it foretold.
     wrong_counts: Frequency,
-    /// How many exact allocations each link has given back since it last committed one.
+    /// How many costly vacancies each link has left since it last committed an allocation.
     releases: HashMap<u64, u8>,
     /// The most ids that one commit has taken, in the last period of `BLOCK_MEMORY` commits and in this one.
     most_used: [u32; 2],
@@ -83,16 +83,12 @@ impl Counts {
             None => self.wrong_counts.note_occasion(),
         }
         self.habit = (used, if self.habit.0 == used { self.habit.1.saturating_add(1) } else { 1 });
-        self.forget_releases(writer);
+        self.releases.remove(&writer.link);
         self.commits += 1;
         if self.commits.is_multiple_of(BLOCK_MEMORY) {
             self.most_used = [self.most_used[1], 0];
         }
         self.most_used[1] = self.most_used[1].max(used);
-    }
-
-    pub fn forget_releases(&mut self, writer: WriterId) {
-        self.releases.remove(&writer.link);
     }
 
     /// A holder has run out of ids, and asks for more.
@@ -113,7 +109,9 @@ impl Counts {
         }
     }
 
-    /// A holder has given back an allocation that others counted on.
+    /// A holder has left a vacancy that nobody has taken in time, or that had been one before.
+    ///
+    /// Any other costs little. A busy table has many, whereas each holder with no limit keeps everybody out.
     pub fn note_release(&mut self, writer: WriterId) {
         if self.releases.len() >= MOST_RELEASERS {
             self.releases.clear();

@@ -51,6 +51,8 @@ struct Slot {
     foretold: Option<u32>,
     /// While it is vacant, the set that it is in.
     set: Option<VacancySet>,
+    /// Whether a holder has given it back that others counted on.
+    was_given_back: bool,
 }
 
 /// Vacancies that one writer has left in several tables. Whoever takes the first gets the others too. Were they to go to
@@ -65,7 +67,7 @@ pub struct VacancySet {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Holder {
     Writer(WriterId),
-    VacantSince(Instant),
+    Vacant { since: Instant, left_by: Option<WriterId> },
 }
 
 /// Who stands where.
@@ -204,7 +206,15 @@ impl Line {
         let must_be_first = request.kind == AllocationKind::Certain
             || is_exact && self.slots.back().is_some_and(|last| !last.is_exact);
         let max_rowid = (!must_be_first).then_some(max_rowid);
-        self.slots.push_back(Slot { holder, is_exact, max_rowid, count: None, foretold: None, set: None });
+        self.slots.push_back(Slot {
+            holder,
+            is_exact,
+            max_rowid,
+            count: None,
+            foretold: None,
+            set: None,
+            was_given_back: false,
+        });
         Some(self.len() - 1)
     }
 
@@ -256,10 +266,6 @@ impl Line {
         self.window.note_commit(self.slots.len(), is_too_long);
     }
 
-    pub fn excuse(&mut self, writer: WriterId) {
-        self.counts.forget_releases(writer);
-    }
-
     pub fn shorten(&mut self, least: usize) {
         self.window.halve(least);
     }
@@ -275,11 +281,16 @@ impl Line {
     ) -> bool {
         self.last_commit = commit.unwrap_or(self.last_commit);
         let Some(place) = self.place_of(writer) else { return false };
-        (self.slots[place].holder, self.slots[place].foretold) = (Holder::VacantSince(now), None);
+        let holder = Holder::Vacant { since: now, left_by: Some(writer) };
+        (self.slots[place].holder, self.slots[place].foretold) = (holder, None);
         let is_counted_on = commit.is_none() && self.slots.range(place..).any(Slot::counts_on_others);
         if is_counted_on {
-            self.counts.note_release(writer);
             self.slots[place].set = Some(set);
+            // Those who take a vacancy and give it back in turn would keep it from ever running out of time.
+            if std::mem::replace(&mut self.slots[place].was_given_back, true) {
+                self.counts.note_release(writer);
+                self.slots[place].holder = Holder::Vacant { since: now, left_by: None };
+            }
         }
         self.close_up(news);
         self.nudge_from(place, news);
@@ -305,11 +316,14 @@ impl Line {
     /// Gives up on the last of those who stand behind a vacancy that nobody takes. They lose, and one of them takes it
     /// next time.
     pub fn tick(&mut self, timeout: Duration, now: Instant, news: &mut News) {
-        let Some(Slot { holder: Holder::VacantSince(since), .. }) = self.slots.front_mut() else { return };
+        let Some(Slot { holder: Holder::Vacant { since, left_by }, .. }) = self.slots.front_mut() else {
+            return;
+        };
         if now <= *since + timeout {
             return;
         }
         *since = now;
+        left_by.take().into_iter().for_each(|writer| self.counts.note_release(writer));
         let end = self.end_of_exact();
         self.drop_holders(end.saturating_sub(self.casualties)..end, news);
         self.close_up(news);

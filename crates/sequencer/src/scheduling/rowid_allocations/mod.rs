@@ -303,11 +303,6 @@ impl RowidAllocations {
         }
     }
 
-    /// A writer's allocation was taken from it. That is no sign that its process gives them back: one freeze takes all of its threads'.
-    pub fn excuse(&mut self, writer: WriterId, table: PageNo) {
-        self.lines.entry(table).and_modify(|line| line.excuse(writer));
-    }
-
     /// Brings a line up to date with its table's maximum rowid. Returns how many holders that has proved wrong.
     pub fn settle(&mut self, table: PageNo, max_rowid: i64) -> usize {
         self.lines.entry(table).and_modify(|line| line.settle(max_rowid, &mut self.news));

@@ -10,18 +10,20 @@ use crate::scheduling::tuning::ids::{
     COMMITS_FOR_EACH_DROP, FIRST_WINDOW, HELD_UP_HOLDERS, USUAL_WINDOW, WINDOW_HEADROOM,
 };
 
+const MOST_SURPLUS: isize = (USUAL_WINDOW * COMMITS_FOR_EACH_DROP).cast_signed();
+
 pub struct Window {
     /// It falls while holders only queue for something else, and otherwise rises.
     useful: usize,
     /// Commits earn this, and holders that are dropped spend it.
     credit: usize,
-    /// Until one is, the window grows as TCP's does in slow start.
-    has_dropped: bool,
+    /// By how much the commits have more than paid for the drops. While they have, the window grows as TCP's does in slow start.
+    surplus: isize,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { useful: FIRST_WINDOW, credit: USUAL_WINDOW * COMMITS_FOR_EACH_DROP, has_dropped: false }
+        Self { useful: FIRST_WINDOW, credit: USUAL_WINDOW * COMMITS_FOR_EACH_DROP, surplus: 0 }
     }
 }
 
@@ -38,8 +40,9 @@ impl Window {
             false => self.useful + usize::from(self.useful < ample),
         };
         if self.credit < ample * COMMITS_FOR_EACH_DROP {
-            self.credit += if self.has_dropped { 1 } else { COMMITS_FOR_EACH_DROP };
+            self.credit += if self.surplus < 0 { 1 } else { COMMITS_FOR_EACH_DROP };
         }
+        self.surplus = MOST_SURPLUS.min(self.surplus + 1);
     }
 
     /// The line is much longer than is of use.
@@ -49,7 +52,8 @@ impl Window {
 
     /// A holder's ids have turned out to be wrong.
     pub fn note_drop(&mut self) {
-        (self.credit, self.has_dropped) = (self.credit.saturating_sub(COMMITS_FOR_EACH_DROP), true);
+        self.credit = self.credit.saturating_sub(COMMITS_FOR_EACH_DROP);
+        self.surplus = self.surplus.saturating_sub_unsigned(COMMITS_FOR_EACH_DROP);
     }
 }
 
@@ -71,6 +75,15 @@ mod tests {
             }
             assert!(dropped < 3000, "{dropped} with {commits_between}");
         }
+    }
+
+    #[test]
+    fn a_few_drops_after_a_long_calm_do_not_keep_a_line_from_growing() {
+        let mut window = Window::default();
+        (0..2000).for_each(|_| window.note_commit(4, false));
+        (0..10).for_each(|_| window.note_drop());
+        (0..200).for_each(|_| window.note_commit(window.size(), false));
+        assert!(window.size() >= 200, "{}", window.size());
     }
 
     #[test]

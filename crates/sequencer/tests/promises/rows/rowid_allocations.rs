@@ -272,6 +272,37 @@ fn a_process_that_has_lost_two_ids_to_one_freeze_is_still_counted_on() {
 }
 
 #[test]
+fn a_process_that_gives_ids_back_is_counted_on_for_as_long_as_others_take_them() {
+    for (are_taken, outcome) in [(true, After(1)), (false, Waiting)] {
+        let mut db = Database::with_wide_window(1..=3);
+        let take = |db: &mut Database, writer| db.allocation(writer, ORDERS, InOrder, Some(1));
+        for _ in 0..2 {
+            assert_eq!([1, 2].map(|writer| take(&mut db, writer)), [After(0), After(1)]);
+            db.roll_back(1);
+            match are_taken {
+                true => assert_eq!(take(&mut db, 3), After(0)),
+                false => db.pass(LEASE),
+            }
+            [2, 3].into_iter().for_each(|writer| db.roll_back(writer));
+        }
+        assert_eq!([1, 2].map(|writer| take(&mut db, writer)), [After(0), outcome]);
+    }
+}
+
+#[test]
+fn a_crowd_does_not_wait_with_one_whose_rows_have_gone_to_another() {
+    let mut db = Database::with_wide_window(1..=10);
+    assert_eq!([1, 10].map(|writer| db.lock(writer, 1..=1, LockMode::Exclusive)), [Granted, Waiting]);
+    db.silent.insert(1);
+    db.pass(2 * LEASE);
+    assert_eq!(db.outcome(10), Granted);
+    (1..=9).for_each(|writer| _ = db.allocation(writer, ORDERS, InOrder, Some(1)));
+    (2..=9).for_each(|writer| assert_eq!(db.commit(writer, insert(ORDERS, i64::from(writer) - 1)), Waiting));
+    db.commit(1, both(insert(ORDERS, 0), db.increment(1)));
+    assert!((1..=9).all(|writer| db.outcome(writer) == Committed));
+}
+
+#[test]
 fn in_a_crowd_a_tables_long_habit_outweighs_one_writers_doubt_until_it_proves_wrong() {
     let mut db = Database::with(1..=7);
     for max_rowid in 0..255 {
