@@ -63,7 +63,7 @@ impl Scheduler {
         let urgency = self.writers.get(&id).map_or(0, stakes) + u32::from(has_ids);
         let rank = self.rank(id, LONG_HEAD_START * urgency, now);
         let mut obstacles = Obstacles::default();
-        if !self.allocations.would_fill_vacancy(id, request) {
+        if !self.allocations.would_fill_vacancy(id, request, self.stance(id, request, now)) {
             // It has its number, and those in the queue are waiting for it.
             if !(has_ids && self.allocations.is_entangled(table)) {
                 obstacles = self.locks.obstacles(id, &locks, rank.strict(), |_| true);
@@ -109,7 +109,8 @@ impl Scheduler {
             return Ok(wrong);
         }
         let is_new = self.allocations.tables_of(id).all(|it| it != request.counter.table);
-        let taken = self.allocations.take(id, request, max_rowid, saved);
+        let stance = self.stance(id, request, now);
+        let taken = self.allocations.take(id, request, stance, max_rowid, saved);
         self.wake_nudged(now);
         self.wake_followers(
             id,

@@ -64,12 +64,19 @@ impl Scheduler {
     /// Moves the limit by one for a commit. It rises only for as long as most of it is used.
     pub(super) fn steer_intake(&mut self, has_waited: bool, now: Instant) {
         let is_needed = self.taken_in() >= LOWEST_LIMIT / 2 + self.intake.extra;
-        let may_rise = is_needed && self.intake.in_line < LONG_LINES;
+        let may_rise = is_needed
+            && self.intake.in_line + if super::trials::is_on("TRY_NO_ASIDE") { self.intake.aside } else { 0 }
+                < LONG_LINES;
         let Intake { extra, moved, .. } = &mut self.intake;
         *extra = if may_rise { *extra + 1 } else { extra.saturating_sub(1) };
         if has_waited {
             *moved = Some(now);
         }
+    }
+
+    /// How many waited for rows at the last tick and held nothing, up to the number that may wait aside.
+    pub(super) fn empty_handed_waiters(&self) -> usize {
+        self.intake.aside
     }
 
     /// Whether many waited at the last tick, aside or not.
@@ -78,6 +85,7 @@ impl Scheduler {
     }
 
     fn taken_in(&self) -> usize {
-        self.writers.len().saturating_sub(self.intake.outside + self.intake.aside)
+        let aside = if super::trials::is_on("TRY_NO_ASIDE") { 0 } else { self.intake.aside };
+        self.writers.len().saturating_sub(self.intake.outside + aside)
     }
 }

@@ -45,7 +45,15 @@ impl Scheduler {
         }
         let (queued, losses) = self.writers.get(&id).map_or((None, 0), |it| (it.queued, it.losses));
         let is_empty_handed = queued.map_or_else(|| !self.holds_anything(id), |it| it.is_empty_handed);
-        let rank = self.rank(id, RETRY_HEAD_START * losses.into(), now);
+        let rank = self.rank(
+            id,
+            if super::trials::is_on("TRY_SHORT_HEAD_START") {
+                super::tuning::HEAD_START
+            } else {
+                RETRY_HEAD_START
+            } * losses.into(),
+            now,
+        );
         let passing =
             if ordered.is_some() { rank.strict() } else { rank.passing(self.seniority_among_waiters(), now) };
         let obstacles = self.locks.obstacles(id, locks, passing, |_| true);
@@ -56,7 +64,8 @@ impl Scheduler {
             self.trees.locked_in_line(root, rival.is_some());
         }
         // The rivals of one who holds something may be waiting for that, and so would never go first.
-        let may_be_passed = obstacles.has_earlier_rival && is_empty_handed;
+        let may_be_passed =
+            obstacles.has_earlier_rival && is_empty_handed && !super::trials::is_on("TRY_STRICT_RANGES");
         let wait = self.grant_or_queue(id, locks, rank, obstacles, now);
         if let Some(queued) = queued.filter(|_| wait.is_none()) {
             self.usual_wait =

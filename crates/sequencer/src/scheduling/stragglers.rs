@@ -37,6 +37,9 @@ impl Stragglers {
 
 impl Scheduler {
     pub(super) fn pass_stragglers(&mut self, now: Instant) {
+        if super::trials::is_on("TRY_NO_PASSING") {
+            return;
+        }
         let least = self.lease.max(self.usual_silence * USUAL_SILENCES);
         for id in self.find(|_, writer| writer.silence(now) > least) {
             let Some(time_allowed) = self.stragglers.time_allowed(least) else { return };

@@ -170,6 +170,23 @@ pub mod ids {
     pub const LARGEST_USUAL_BLOCK: u32 = 64;
 }
 
+/// Places in a line of ids for those whom others wait for. journal/kept-places.md says where the values come from.
+pub mod kept_places {
+    /// None are kept unless so many wait for rows, and hold nothing.
+    pub const FEWEST_WAITERS: usize = 8;
+    /// Nor in a line that is shorter than this, where there are few to wait for and few to fill them.
+    pub const SHORTEST_LINE: usize = 8;
+    /// A writer is awaited if so many wait for its rows.
+    pub const RIVALS: usize = 3;
+    /// So many places are kept for each awaited writer that has come. The surplus lets them age before they are taken.
+    pub const PLACES_FOR_EACH: f32 = 1.25;
+    pub const MOST_PLACES_DUE: f32 = 4.0;
+    /// One is kept until this many stand behind it, for each who waits for rows. Any more would fill the intake.
+    pub const HOLDERS_FOR_EACH_WAITER: f32 = 1.5;
+    /// Or for this many times as long as writers are usually silent.
+    pub const USUAL_SILENCES: u32 = 8;
+}
+
 /// Having the database to oneself.
 pub mod exclusive {
     use super::Duration;

@@ -3,6 +3,8 @@
 //! An *exact* allocation is right only if every id before it gets used. So one that is given back ahead of it stays as a
 //! *vacancy*, until somebody takes it. An *ordered* one is right as long as no higher id is committed first, so it needs no
 //! vacancies. No exact allocation can count on an ordered one, and so all that have been told their ids come first.
+//!
+//! Some vacancies are left on purpose. These *kept places* are for the writers whom others wait for.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -10,11 +12,12 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{AllocationKind, Counter, IdRequest};
 
-use super::Obstacle;
 use super::counts::Counts;
 use super::window::Window;
+use super::{Obstacle, Stance};
 use crate::WriterId;
 use crate::scheduling::tuning::ids::{CASUALTY_GROWTH, CROWD, HELD_UP_HOLDERS};
+use crate::scheduling::tuning::kept_places::{MOST_PLACES_DUE, PLACES_FOR_EACH, SHORTEST_LINE};
 
 /// What changes of the lines mean for their writers.
 #[derive(Default)]
@@ -38,6 +41,8 @@ pub struct Line {
     window: Window,
     /// A bit for each of the latest holders, which is set if it had no limit. The last one's is the lowest.
     unlimited: u8,
+    /// How many places are yet to be kept.
+    places_due: f32,
 }
 
 struct Slot {
@@ -67,6 +72,7 @@ pub struct VacancySet {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Holder {
     Writer(WriterId),
+    KeptUntil(Instant),
     Vacant { since: Instant, left_by: Option<WriterId> },
 }
 
@@ -83,6 +89,7 @@ impl Line {
             counts,
             window,
             unlimited: u8::MAX << 1,
+            places_due: 0.0,
         }
     }
 
@@ -131,7 +138,8 @@ impl Line {
 
     /// Whether its last holder had no limit, so that nobody could be beside it, and that is no rare exception.
     pub fn is_one_at_a_time(&self) -> bool {
-        self.unlimited & 1 == 1 && self.unlimited > 1
+        self.unlimited & 1 == 1
+            && (self.unlimited > 1 || crate::scheduling::trials::is_on("TRY_ANY_UNLIMITED"))
     }
 
     pub fn is_unproven(&self) -> bool {
@@ -166,6 +174,7 @@ impl Line {
         writer: WriterId,
         request: &IdRequest,
         own_set: Option<u64>,
+        stance: Stance,
         must_follow: impl Fn(WriterId) -> bool,
     ) -> Option<usize> {
         let count =
@@ -177,12 +186,37 @@ impl Line {
             .position(|it| fits(it) && it.set.is_some_and(|set| Some(set.number) == own_set));
         let place = own
             .or_else(|| self.slots.iter().position(|it| fits(it) && it.set.is_none_or(|set| set.is_open)))?;
+        if let (Holder::KeptUntil(_), Stance::Deferring { by, .. }) = (self.slots[place].holder, stance)
+            && self.len() - place <= by
+        {
+            return None;
+        }
         (!self.slots.range(place..).filter_map(Slot::writer).any(must_follow)).then_some(place)
     }
 }
 
 /// Coming and going.
 impl Line {
+    /// Keeps places at the rate at which they are wanted, each just before a newcomer who defers.
+    pub fn keep_place(&mut self, writer: WriterId, request: &IdRequest, stance: Stance, is_at_end: bool) {
+        match stance {
+            Stance::Awaited => self.places_due = MOST_PLACES_DUE.min(self.places_due + PLACES_FOR_EACH),
+            Stance::Deferring { until, .. }
+                if is_at_end && self.places_due >= 1.0 && self.len() >= SHORTEST_LINE =>
+            {
+                let last = self.slots.back().filter(|last| last.counts_on_others());
+                let max_rowid = last.and_then(Slot::last_id);
+                let count = self.counts.to_grant(writer, request);
+                if max_rowid.is_some() && count.is_some() {
+                    self.places_due -= 1.0;
+                    self.slots
+                        .push_back(Slot { count, ..Slot::new(Holder::KeptUntil(until), true, max_rowid) });
+                }
+            }
+            Stance::Deferring { .. } | Stance::Plain => {}
+        }
+    }
+
     /// Gives a writer a vacancy, or else a place at the end.
     pub fn join(
         &mut self,
@@ -199,22 +233,14 @@ impl Line {
             return Some(place);
         }
         let max_rowid = match self.slots.back() {
-            Some(last) => last.max_rowid?.checked_add(last.count?.into())?,
+            Some(last) => last.last_id()?,
             None => max_rowid,
         };
         let is_exact = !matches!(request.kind, AllocationKind::Ordered { .. });
         let must_be_first = request.kind == AllocationKind::Certain
             || is_exact && self.slots.back().is_some_and(|last| !last.is_exact);
         let max_rowid = (!must_be_first).then_some(max_rowid);
-        self.slots.push_back(Slot {
-            holder,
-            is_exact,
-            max_rowid,
-            count: None,
-            foretold: None,
-            set: None,
-            was_given_back: false,
-        });
+        self.slots.push_back(Slot::new(holder, is_exact, max_rowid));
         Some(self.len() - 1)
     }
 
@@ -244,7 +270,9 @@ impl Line {
             // The last in line may change its mind about how many it needs.
             None => self.counts.to_grant(writer, request).or_else(|| {
                 // A holder with no limit would stop the whole crowd until it has committed.
-                self.counts.by_habit(writer, request).filter(|_| place >= CROWD)
+                self.counts
+                    .by_habit(writer, request)
+                    .filter(|_| place >= CROWD && !crate::scheduling::trials::is_on("TRY_NO_HABIT"))
             }),
         };
         self.unlimited = self.unlimited << 1 | u8::from(slot.count.is_none());
@@ -313,9 +341,15 @@ impl Line {
         }
     }
 
-    /// Gives up on the last of those who stand behind a vacancy that nobody takes. They lose, and one of them takes it
+    /// Lets anybody take the places that have been kept for long enough. Gives up on the last of those who stand behind a vacancy that nobody takes. They lose, and one of them takes it
     /// next time.
     pub fn tick(&mut self, timeout: Duration, now: Instant, news: &mut News) {
+        for slot in
+            self.slots.iter_mut().filter(|it| matches!(it.holder, Holder::KeptUntil(end) if end <= now))
+        {
+            slot.holder = Holder::Vacant { since: now, left_by: None };
+            news.nudged.append(&mut self.watchers);
+        }
         let Some(Slot { holder: Holder::Vacant { since, left_by }, .. }) = self.slots.front_mut() else {
             return;
         };
@@ -367,6 +401,14 @@ impl Line {
 }
 
 impl Slot {
+    fn new(holder: Holder, is_exact: bool, max_rowid: Option<i64>) -> Self {
+        Self { holder, is_exact, max_rowid, count: None, foretold: None, set: None, was_given_back: false }
+    }
+
+    fn last_id(&self) -> Option<i64> {
+        self.max_rowid?.checked_add(self.count?.into())
+    }
+
     fn writer(&self) -> Option<WriterId> {
         if let Holder::Writer(writer) = self.holder { Some(writer) } else { None }
     }

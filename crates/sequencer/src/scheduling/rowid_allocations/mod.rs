@@ -62,6 +62,17 @@ pub enum Obstacle {
     Log,
 }
 
+/// What a writer does about the places that are kept in a line.
+#[derive(Clone, Copy)]
+pub enum Stance {
+    /// It takes one as it would any vacancy.
+    Plain,
+    /// It takes the first, and has more be kept.
+    Awaited,
+    /// It passes over those with fewer than `by` places behind them. One that it leaves is kept `until` then at the latest.
+    Deferring { by: usize, until: Instant },
+}
+
 /// Whose turn it is to take an allocation.
 impl RowidAllocations {
     /// The table in whose queue writers wait for this one's ids.
@@ -136,14 +147,14 @@ impl RowidAllocations {
     }
 
     /// Whether a writer would be given an allocation that others are waiting to see taken.
-    pub fn would_fill_vacancy(&self, writer: WriterId, request: &IdRequest) -> bool {
-        self.vacancy_for(writer, request).is_some()
+    pub fn would_fill_vacancy(&self, writer: WriterId, request: &IdRequest, stance: Stance) -> bool {
+        self.vacancy_for(writer, request, stance).is_some()
     }
 
-    fn vacancy_for(&self, writer: WriterId, request: &IdRequest) -> Option<usize> {
+    fn vacancy_for(&self, writer: WriterId, request: &IdRequest, stance: Stance) -> Option<usize> {
         let line = self.lines.get(&request.counter.table)?;
         let own_set = self.writers.get(&writer).and_then(|it| it.set);
-        line.vacancy_for(writer, request, own_set, |other| self.is_ahead(other, writer))
+        line.vacancy_for(writer, request, own_set, stance, |other| self.is_ahead(other, writer))
     }
 
     /// The holder that a writer has to wait for, if a table's line has no room for it.
@@ -208,6 +219,7 @@ impl RowidAllocations {
         &mut self,
         writer: WriterId,
         request: &IdRequest,
+        stance: Stance,
         max_rowid: i64,
         saved: Version,
     ) -> Result<Option<(i64, Option<u32>)>, Obstacle> {
@@ -220,12 +232,13 @@ impl RowidAllocations {
             return Ok(None);
         }
         self.settle(table, max_rowid);
-        let vacancy = self.vacancy_for(writer, request);
+        let vacancy = self.vacancy_for(writer, request, stance);
         let line = self.lines.entry(table).or_insert_with(|| Line::new(request.counter.clone(), saved));
         // The line may have been started by a statement that was planned before a change of the schema.
         line.counter.clone_from(&request.counter);
         let held = line.place_of(writer);
         let taken_set = vacancy.filter(|_| held.is_none()).and_then(|place| line.set_at(place));
+        line.keep_place(writer, request, stance, vacancy.is_none());
         let Some(place) = held.or_else(|| line.join(writer, request, vacancy, max_rowid, &mut self.news))
         else {
             return Ok(None);

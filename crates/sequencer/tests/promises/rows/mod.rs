@@ -5,6 +5,7 @@ mod costly_reads;
 mod exclusive;
 mod fairness;
 mod intake;
+mod kept_places;
 mod lines;
 mod locks;
 mod merges;
