@@ -55,7 +55,7 @@ So there were three walls:
 
 These are f55e6207, on the same machines and the same quick owner.
 
-| | served | writes: p50; p99, ms | a client's µs for a transaction of the busiest; of the others | the owner's lane, % of a core |
+| | served | writes: p50; p99, ms | a client's µs for a transaction of the busiest; of the others | the owner's reactor, % of a core |
 | --- | --: | --- | --- | --: |
 | no link-time optimization | 5,908 | 141; 1,188 | 1,287; 966 | 37 |
 | `cargo build --release` | 5,863 | 120; 696 | 1,055; 803 | 37 |
