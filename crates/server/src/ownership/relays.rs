@@ -290,6 +290,8 @@ impl<'a> Team<'a> {
         let stays =
             watch.since.elapsed() < if watch.has_served || !is_up { REPLACED_AFTER } else { TO_WARM_UP };
         if !stays {
+            // It may be appointed again at once, for want of another.
+            self.watches.remove(&post.address);
             self.avoided[0].insert(post.address.clone(), Instant::now());
         }
         stays

@@ -33,6 +33,10 @@ const IN_DEMAND: f32 = 0.3;
 const LIMITING: f32 = 0.5;
 const NEVER_RESTING: f32 = 0.9;
 const MOSTLY_WAITING: f32 = 0.6;
+/// A reactor that waits for a core so many times as long as it runs, on a machine that has little idle, is held up by other work.
+/// That is a strain only once it has lasted for so many of sixteen seconds.
+const CROWDED: f32 = 2.0;
+const SECONDS_OF_A_CROWD: u32 = 10;
 /// A server that is often late, and yet uses less than this, is not late for work of its own.
 const STARVED_CORES: f32 = 0.25;
 /// A pause makes a server late once.
@@ -109,6 +113,8 @@ pub struct Assessor {
     nearly_full: u16,
     never_resting: u16,
     crowded_out: u8,
+    /// The seconds in which it has been full, whatever has filled it.
+    troubled: u16,
     late_seconds: u8,
     /// The stolen part of the last few seconds, and what is remembered of its peak.
     stolen: [f32; 2],
@@ -172,8 +178,14 @@ impl Assessor {
             [supply, capacity] = [supply, capacity].map(|cores| cores.min(load * bandwidth / traffic));
         }
         let is_in_demand = busy >= IN_DEMAND || load >= usage.cores / 2.0 || fills_link;
-        self.nearly_full = self.nearly_full << 1 | u16::from(is_in_demand && load >= NEARLY_FULL * capacity);
-        self.never_resting = self.never_resting << 1 | u16::from(busy >= NEVER_RESTING);
+        let (is_nearly_full, never_rests) =
+            (is_in_demand && load >= NEARLY_FULL * capacity, busy >= NEVER_RESTING);
+        self.troubled = self.troubled << 1 | u16::from(is_nearly_full || never_rests);
+        // A copy of a database crowds a small machine for some seconds, and each move is such a copy.
+        let is_crowded = usage.waiting > CROWDED * usage.running && usage.idle < usage.cores / 4.0;
+        let counts = !is_crowded || self.troubled.count_ones() >= SECONDS_OF_A_CROWD;
+        self.nearly_full = self.nearly_full << 1 | u16::from(counts && is_nearly_full);
+        self.never_resting = self.never_resting << 1 | u16::from(counts && never_rests);
         self.crowded_out = self.crowded_out << 1 | u8::from(usage.waiting >= MOSTLY_WAITING);
         // Even a starved server has a good second now and then.
         let change = if was_late && usage.used < STARVED_CORES { 1 } else { -1 };
@@ -219,7 +231,7 @@ impl Assessor {
 
     /// Whether the last second gave no sign of strain.
     pub fn is_at_ease(&self) -> bool {
-        self.nearly_full & 1 == 0 && self.late_seconds == 0
+        self.troubled & 1 == 0 && self.late_seconds == 0
     }
 
     /// Whether a reactor has spent most of one of the last eight seconds waiting for a core.

@@ -10,13 +10,15 @@ use pagefold_format::DatabaseId;
 use serde::{Deserialize, Serialize};
 
 use super::round::{Move, Round};
-use super::{Server, choice};
+use super::{Server, ServerKey, Strain, choice};
 
 /// Longer than it takes for an order to be carried out, or to show in a report.
 const UNTIL_REPORTED: Duration = Duration::from_secs(8);
 /// A new standby copies its database, so it is left alone for this long.
 const STANDBY_KEPT_FOR: Duration = Duration::from_secs(60);
 const STANDBYS_IN_A_ROUND: usize = 2;
+/// Where all servers are nearly full, they would otherwise pass databases round as each one's strain comes and goes.
+const TO_RECOVER: Duration = Duration::from_secs(10);
 
 /// Why a database moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,6 +95,8 @@ pub struct Plan {
     standbys_kept_until: BTreeMap<DatabaseId, Duration>,
     needs_loan: bool,
     has_funnels: bool,
+    /// Until when each server that has been strained is given nothing.
+    recovering_until: BTreeMap<ServerKey, Duration>,
 }
 
 impl Plan {
@@ -130,11 +134,19 @@ impl Plan {
     pub fn next_steps<'a>(&mut self, now: Duration, home: u16, servers: &'a [Server]) -> Vec<Step<'a>> {
         self.follow_moves(now, servers);
         let mut round = Round::new(home, servers, self.moves.values().map(|(each, _)| *each));
+        self.recovering_until.retain(|_, until| now < *until);
+        for account in &mut round.accounts {
+            if account.strain() > Some(Strain::Calm) {
+                self.recovering_until.insert(account.server.key, now + TO_RECOVER);
+            }
+            account.is_recovering = self.recovering_until.contains_key(&account.server.key);
+        }
         let is_relieved = round.relieve_all(self.needs_loan);
         let have_escaped = round.leave_busy_hosts();
         self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved || !have_escaped;
         round.leave_slow_processors();
         round.leave_room_for_relayed();
+        round.leave_room_for_relays();
         round.tidy(self.has_funnels);
         let mut steps = Vec::new();
         for (each, step) in round.into_moves() {

@@ -6,9 +6,9 @@
 //! A database that has relays, or is about to get them, stays where it is, and its neighbours leave.
 
 use super::escape::is_very_busy;
-use super::relaying::is_candidate;
+use super::relaying::{HAS_ROOM, is_candidate};
 use super::round::{Account, BARELY_FITS, FITS, NOTABLE, Round, UNTIL_MEASURED, cheapest};
-use super::tidying::ROOMY;
+use super::tidying::{ROOMY, SHORTEST_STAY};
 use super::{Demand, Reason, Strain};
 
 /// How full a server is left.
@@ -23,7 +23,8 @@ const ROOMIER: f32 = 1.2;
 const BRIMFUL: f32 = 0.95;
 /// A database that takes less of a machine does not disturb it.
 const NEGLIGIBLE: f32 = 0.002;
-/// Nor does any, while the owner of a database with relays is no fuller than this. Each move stalls its clients.
+const FELT_BY_A_RELAY: f32 = 0.01;
+/// Nor does any, while a relay or its owner is no fuller than this. Each move stalls its clients.
 const AT_EASE: f32 = 0.4;
 /// What counts for and against a server, each as if it were so much fuller.
 const IS_WARM: f32 = -0.3;
@@ -97,6 +98,31 @@ impl<'a> Round<'a> {
                     !self.accounts[*to].server.shares_cores_with(here)
                         && !self.accounts[*to].server.is_robbed()
                 }) {
+                    self.order(demand, from, to, 1.0, Reason::MakingRoom);
+                }
+            }
+        }
+    }
+
+    /// Moves the larger databases off each relay's machine, where others have room. More relays would each cost the owner time.
+    pub fn leave_room_for_relays(&mut self) {
+        for from in Vec::from_iter(self.pool().filter(|at| self.accounts[*at].server.relays_much())) {
+            let here = self.accounts[from].server;
+            let is_in_the_way = |it: &&Demand| {
+                it.assigned.is_none() && it.cores >= FELT_BY_A_RELAY * here.cores() && !self.is_relayed(it)
+            };
+            for demand in Vec::from_iter(self.settled_on(from, SHORTEST_STAY).filter(is_in_the_way)) {
+                if self.accounts[from].fullness() <= AT_EASE || !self.has_budget(from) {
+                    break;
+                }
+                let free = self.takers(from).filter(|(_, it)| {
+                    it.fullness_with(demand, 1.0) <= HAS_ROOM
+                        && it.server.report.relayed.is_empty()
+                        && !(it.server.report.votes
+                            || it.server.has_busy_host()
+                            || it.server.shares_cores_with(here))
+                });
+                if let Some(to) = cheapest(free.map(|(at, it)| (at, cost(it, demand, 1.0)))) {
                     self.order(demand, from, to, 1.0, Reason::MakingRoom);
                 }
             }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::relaying::is_candidate;
+use super::round::NOTABLE;
 
 /// From the first of these parts of stolen time a server is given no work that can go elsewhere. From the second, its work leaves.
 const SHUNNED_FROM: f32 = 0.3;
@@ -213,6 +214,11 @@ impl Server {
     /// Whether one of its databases takes so much of it that it may need relays.
     pub fn owns_busy_database(&self) -> bool {
         self.report.databases.first().is_some_and(|it| is_candidate((it.requests, it.cores), self.cores()))
+    }
+
+    /// Whether it is the relay of a busy database.
+    pub fn relays_much(&self) -> bool {
+        self.report.relayed.iter().any(|it| it.cores >= NOTABLE)
     }
 
     /// The cores that it spends as a database's relay.

@@ -47,6 +47,8 @@ pub struct Account<'a> {
     pub bytes: u64,
     /// How many databases are on their way from it.
     pub leaving: usize,
+    /// Whether it has lately been strained, so that its calm may not last.
+    pub is_recovering: bool,
 }
 
 impl Account<'_> {
@@ -118,6 +120,7 @@ impl<'a> Round<'a> {
             traffic: server.report.traffic,
             bytes: server.report.bytes,
             leaving: 0,
+            is_recovering: false,
         };
         let accounts = servers.iter().map(open).collect();
         // The relays may all be in pools that have not been read.
@@ -142,7 +145,10 @@ impl<'a> Round<'a> {
     pub fn takers(&self, from: usize) -> impl Iterator<Item = (usize, &Account<'a>)> {
         let all = self.accounts.iter().enumerate();
         all.filter(move |(at, account)| {
-            *at != from && account.strain() == Some(Strain::Calm) && !self.owns_relayed(*at)
+            *at != from
+                && account.strain() == Some(Strain::Calm)
+                && !account.is_recovering
+                && !self.owns_relayed(*at)
         })
     }
 

@@ -242,6 +242,13 @@ impl Fleet {
         {
             let mut owned = self.machines[number_of(owner)].databases.iter_mut();
             let Some(database) = owned.find(|it| it.demand.id == database) else { continue };
+            let last_move = || self.moves.iter().rfind(|it| it.2 == database.demand.id).map(|it| it.1);
+            if task == Task::Move(Reason::SlowProcessor)
+                && last_move() == Some(Reason::SlowProcessor)
+                && u64::from(database.demand.stay) < BETWEEN_MOVES_FOR_SPEED.as_secs()
+            {
+                continue;
+            }
             database.demand.standby = Some(other.key);
             if let Task::Move(reason) = task {
                 database.demand.moving_to = Some(other.key);

@@ -43,13 +43,10 @@ impl Round<'_> {
 
     fn faster_relay(&self, demand: &Demand, from: usize) -> Option<usize> {
         let here = self.accounts[from].server;
-        // Hosts change their minds too often for their theft to count before clients suffer.
-        let is_strained = self.accounts[from].strain() > Some(Strain::Calm);
-        let kept = |it: &Server| if is_strained { 1.0 - it.report.stolen_now } else { 1.0 };
         let offer = |(at, Account { server, load, .. }): (usize, &Account<'_>)| {
             let (spent, slowness) = (server.relaying(demand.id), server.slowness_beside(here));
             let suits = spent > 0.0
-                && FASTER * slowness * kept(here) <= kept(server)
+                && FASTER * slowness <= 1.0
                 && server.cores() >= here.cores()
                 && server.fullness(load - spent) <= FULLEST
                 && !(server.has_busy_host() || server.report.votes || server.shares_cores_with(here));

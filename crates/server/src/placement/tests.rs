@@ -587,3 +587,41 @@ fn a_server_is_strained_by_lasting_want_of_time_and_not_by_a_burst_or_a_busy_nei
     let Headroom { strain, capacity, .. } = assess(&[(20, [0.01, 0.05, 0.0])]);
     assert!(strain == Strain::Calm && capacity < 0.02);
 }
+
+/// These are a real server's figures, as it copied databases that were to come to it.
+#[test]
+fn a_crowd_of_other_work_is_a_strain_only_if_it_lasts() {
+    let crowded = Usage { cores: 2.0, used: 0.6, idle: 0.03, running: 0.14, waiting: 0.78, ..Usage::IDLE };
+    let calm = Usage { idle: 0.7, waiting: 0.3, ..crowded };
+    let mut assessor = Assessor::default();
+    let mut strain = |usage| assessor.assess(usage, 0.8, 0.0, false).strain;
+    for second in 0..160 {
+        assert_eq!(strain(if second % 16 < 7 { crowded } else { calm }), Strain::Calm);
+    }
+    (0..16).for_each(|_| _ = strain(calm));
+    assert_eq!((0..20).position(|_| strain(crowded) > Strain::Calm), Some(11));
+}
+
+#[test]
+fn a_server_that_has_just_been_strained_is_given_nothing() {
+    let mut plan = Plan::default();
+    let mut moves = |now, b: &[f32]| {
+        let pool = [server("a", 1.0, &[0.5, 0.4]), server("b", 1.0, b)];
+        plan.next_steps(Duration::from_secs(now), 0, &pool).len()
+    };
+    assert_eq!([moves(0, &[0.9]), moves(1, &[]), moves(9, &[]), moves(10, &[])], [0, 0, 0, 1]);
+}
+
+#[test]
+fn a_relay_that_fills_up_sheds_its_larger_databases_to_servers_with_room() {
+    let with = |cores, other: Server| {
+        let relayed = vec![Relayed { id: DatabaseId(50), cores, traffic: 0.0 }];
+        let relay =
+            server("r", 1.0, &[0.1, 0.005]).with(|it| (it.load, it.relayed) = (it.load + cores, relayed));
+        steps(&[relay, other])
+    };
+    assert_eq!(with(0.45, server("b", 1.0, &[])), ["10 to b: MakingRoom"]);
+    assert_eq!(with(0.2, server("b", 1.0, &[])), NONE);
+    assert_eq!(with(0.45, server("b", 1.0, &[0.25])), NONE);
+    assert_eq!(with(0.45, relay("b", 50, 0.01)), NONE);
+}

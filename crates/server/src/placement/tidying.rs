@@ -14,7 +14,7 @@ const LEFT_IDLE: f32 = 0.6;
 /// Where moves are under way already, these wait.
 const MOST_UNDER_WAY: usize = 2;
 /// The seconds that a database stays on a server before it is moved for such a reason.
-const SHORTEST_STAY: u16 = 30;
+pub const SHORTEST_STAY: u16 = 30;
 /// The same for going back to its cell, if it is at work. It is served as well where it is, and each move stalls its clients.
 const SHORTEST_LOAN: u16 = 600;
 /// The commits a second from which a database is worth a place beside etcd's leader.
@@ -62,7 +62,7 @@ impl Round<'_> {
             may_leave
                 && !it.server.has_busy_host()
                 && it.fullness_with(demand, 1.0) <= ROOMY
-                && !it.server.report.relayed.iter().any(|it| it.cores >= NOTABLE)
+                && !it.server.relays_much()
                 && demand.cores.max(demand.peak)
                     < it.server.cores() * if it.has_notable() { NOTABLE } else { SMALL }
         })
