@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::row::Chain;
-use pagefold_format::tree::{self, LONGEST_ROW, WorkBudget};
+use pagefold_format::tree::LONGEST_ROW;
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::Refusal;
-use pagefold_protocol::rows::{self, RangeRead};
+use pagefold_protocol::rows;
 use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Snapshot};
-use pagefold_sequencer::{Rejection, Request, check_ranges};
+use pagefold_sequencer::Request;
 
 use super::Owner;
+use super::loading::load_rows;
 use super::reservations::Undelivered;
 use super::serial::questions::TakeIfFree;
 use super::serial::{Decided, Input};
@@ -27,9 +28,6 @@ use crate::served::{Asker, Decider, Decision};
 
 /// A request that needs more pages than this from packs, apart from the rest of a long row, loses. They will be in memory for its next attempt.
 pub const MOST_LOADS: u16 = 512;
-/// A commit that has lacked so many pages has come to a cold owner. Up to the second number are then read for its ranges at once.
-const LOADS_BEFORE_RANGES: u16 = 8;
-const MOST_LOADS_FOR_RANGES: usize = 8192;
 
 thread_local! {
     static IS_DELIVERING: Cell<bool> = const { Cell::new(false) };
@@ -154,8 +152,14 @@ async fn load_and_submit(
     request: Request<Cargo>,
     waiter: Waiter,
 ) {
-    if let (Request::Commit(proposal, _), LOADS_BEFORE_RANGES) = (&request, waiter.loads) {
-        load_ranges(&owner, &proposal.rows.ranges, version).await;
+    let rows = match &request {
+        Request::Commit(proposal, _) => Some(&proposal.rows),
+        Request::PredicateLock(wanted) => Some(&wanted.rows),
+        _ => None,
+    };
+    if let Some(rows) = rows.filter(|_| waiter.loads == 0) {
+        // A page that can't be read may not be needed after all.
+        _ = load_rows(owner.history.versions(), version, rows, page).await;
     }
     match load(&owner, page, version).await {
         Ok(()) if waiter.loads < MOST_LOADS => {
@@ -165,24 +169,6 @@ async fn load_and_submit(
         }
         Ok(()) => waiter.reply.answer(Answer::Lost(AbortReason::Unchecked(page))),
         Err(error) => waiter.reply.refuse(owner.failed(error)),
-    }
-}
-
-/// Reads the pages that hold some ranges, as far as that goes. Validation would start over for each.
-async fn load_ranges(owner: &Owner, mut ranges: &[RangeRead], version: Version) {
-    let versions = owner.history.versions();
-    let mut pages = WorkBudget::TRANSACTION.on(|number| {
-        versions.cached(number, version).flatten().map(|it| it.page).ok_or(tree::Error::Missing(number))
-    });
-    let mut loads = 0..MOST_LOADS_FOR_RANGES;
-    while let Some((first, rest)) = ranges.split_at_checked(1) {
-        match check_ranges(first, &mut pages) {
-            Ok(()) => ranges = rest,
-            Err(Rejection::Missing(page))
-                if loads.next().is_some() && load(owner, page, version).await.is_ok() => {}
-            Err(_) => return,
-        }
-        tokio::task::consume_budget().await;
     }
 }
 

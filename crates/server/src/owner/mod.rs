@@ -11,6 +11,7 @@ mod dispatch;
 mod exact_tables;
 mod idle_lock;
 mod inheritance;
+mod loading;
 mod locks;
 mod mailbox;
 mod older_changes;

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
-"""With relays, the owner of a database that is larger than its caches reads a commit's pages from the pack store one at a time.
+"""With relays, the owner of a database that is larger than its caches must read a commit's pages many at a time.
 
-So `COMMIT` of 200 rows takes seconds, and the table's other inserters are busy with no conflict.
-
-Cause: a relay does not tell the owner of the pages that it has fetched for a client (server/src/relay/client.rs). The owner
-finds each missing page by failing on it, and awaits them in turn (server/src/owner/delivery.rs).
+Otherwise `COMMIT` of 200 rows takes seconds, and the table's other inserters are busy with no conflict.
 
 Control: the same, with no relays.
 """
