@@ -29,8 +29,9 @@ const MOST_TRIES: usize = 16;
 /// To wake a thread costs more than to read a page, and one thread can have the disk work on all of these at once.
 const PAGES_FOR_A_THREAD: usize = 128;
 const MOST_ARRIVING_BYTES: usize = 16 << 20;
-/// An entry has the weight of its page's deltas in these low bits, and the version above them.
-const CHAIN_BITS: u32 = 16;
+/// Every change of the slots of a file that pages share empties it, so they stay within this share of the room.
+const LEEWAY: u32 = 8;
+/// An entry has the weight of its page's deltas in these units.
 const CHAIN_UNIT: usize = 8;
 
 pub(super) struct PresentFile {
@@ -59,29 +60,37 @@ pub(super) struct Table {
     pub through: Commit,
     /// That of the versions which have been found to have that commit.
     pub generation: Option<CacheGeneration>,
-    /// By page number, from 1. There is room on the disk for so many.
+    /// One for each slot of the file. If the database has more pages, they go round the slots, and each has the last to have come.
     entries: Vec<Entry>,
     count: usize,
+    page_count: u32,
 }
 
-/// A page's hash, and its version with the weight of its deltas. Both are 0 for one that is not there.
+/// What is in a slot. All is 0 for one that is empty.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Entry([u64; 2]);
+#[repr(C, packed(4))]
+pub(super) struct Entry {
+    hash: u64,
+    written: u64,
+    chain: u16,
+    /// How often the page's number has gone round the slots.
+    lap: u16,
+}
 
 impl Entry {
-    fn of(page: PageNo, Built { stored, chain }: &Built) -> Option<Self> {
-        let chain = chain.div_ceil(CHAIN_UNIT).min((1 << CHAIN_BITS) - 1) as u64;
-        Some(Self([hash(page, &stored.page), stored.written.0.checked_mul(1 << CHAIN_BITS)? | chain]))
+    fn of(page: PageNo, Built { stored, chain }: &Built) -> Self {
+        let chain = chain.div_ceil(CHAIN_UNIT).try_into().unwrap_or(u16::MAX);
+        Self { hash: hash(page, &stored.page), written: stored.written.0, chain, lap: 0 }
     }
 
     pub fn written(self) -> Version {
-        Version(self.0[1] >> CHAIN_BITS)
+        Version(self.written)
     }
 
     /// The page, if these are its bytes.
     fn check(self, page: PageNo, bytes: Vec<u8>) -> Option<Built> {
-        let chain = (self.0[1] % (1 << CHAIN_BITS)) as usize * CHAIN_UNIT;
-        (hash(page, &bytes) == self.0[0])
+        let chain = usize::from(self.chain) * CHAIN_UNIT;
+        (hash(page, &bytes) == self.hash)
             .then(|| Built { stored: Stored { written: self.written(), page: bytes.into() }, chain })
     }
 }
@@ -92,27 +101,52 @@ fn hash(page: PageNo, bytes: &[u8]) -> u64 {
 
 impl Table {
     pub fn get(&self, page: PageNo) -> Option<Entry> {
-        self.entries.get((page.0 as usize).wrapping_sub(1)).copied().filter(|it| *it != Entry::default())
+        let (slot, lap) = self.place(page)?;
+        Some(self.entries[slot]).filter(|it| *it != Entry::default() && it.lap == lap)
     }
 
-    /// The highest page for which there is room.
-    pub fn limit(&self) -> u32 {
+    /// How many pages there is room for.
+    pub fn slots(&self) -> u32 {
         self.entries.len() as u32
     }
 
-    fn set(&mut self, page: PageNo, new: Entry) {
-        if let Some(entry) = self.entries.get_mut((page.0 as usize).wrapping_sub(1)) {
-            let old = std::mem::replace(entry, new);
-            self.count =
-                self.count + usize::from(new != Entry::default()) - usize::from(old != Entry::default());
-        }
+    /// Whether each of the database's pages has a slot of its own.
+    pub fn has_room_for_all(&self) -> bool {
+        self.page_count <= self.slots()
+    }
+
+    /// A page's slot and lap.
+    fn place(&self, page: PageNo) -> Option<(usize, u16)> {
+        let before = page.0.checked_sub(1).filter(|it| *it < self.page_count)?;
+        Some((before.checked_rem(self.slots())? as usize, (before / self.slots()).try_into().ok()?))
+    }
+
+    fn set(&mut self, page: PageNo, entry: Entry) {
+        self.place(page).inspect(|&(slot, lap)| self.replace(slot, Entry { lap, ..entry }));
+    }
+
+    /// Says which slot a page has left.
+    fn unset(&mut self, page: PageNo) -> Option<usize> {
+        let (slot, _) = self.get(page).and(self.place(page))?;
+        self.replace(slot, Entry::default());
+        Some(slot)
+    }
+
+    fn replace(&mut self, slot: usize, new: Entry) {
+        let old = std::mem::replace(&mut self.entries[slot], new);
+        self.count = self.count + usize::from(new != Entry::default()) - usize::from(old != Entry::default());
+    }
+
+    fn truncate(&mut self, slots: u32) {
+        let dropped = self.entries.drain((slots as usize).min(self.entries.len())..);
+        self.count -= dropped.filter(|it| *it != Entry::default()).count();
     }
 }
 
 impl PresentFile {
     pub fn new(file: File, through: Commit, readers: Arc<Readers>) -> Self {
         let page_size = through.shape.page_size.bytes();
-        let table = Table { through, generation: None, entries: Vec::new(), count: 0 }.into();
+        let table = Table { through, generation: None, entries: Vec::new(), count: 0, page_count: 0 }.into();
         let (arrivals, is_used, is_void) = Default::default();
         Self { file, page_size, table, arrivals, is_used, is_void, readers }
     }
@@ -121,6 +155,12 @@ impl PresentFile {
     pub fn bytes(&self) -> [u64; 2] {
         let table = self.table.read();
         [table.count, table.entries.len()].map(|pages| (pages * self.page_size) as u64)
+    }
+
+    /// The bytes that others must leave to it. One that is never filled may stay nearly empty.
+    pub fn claim(&self) -> u64 {
+        let [held, room] = self.bytes();
+        if self.table.read().has_room_for_all() { room } else { room.min(held + MOST_ARRIVING_BYTES as u64) }
     }
 
     pub fn offer(&self, pages: impl Iterator<Item = Arrival>) {
@@ -162,12 +202,9 @@ impl PresentFile {
     /// This blocks, but the disk hears of all the pages before the first is waited for.
     fn read_from_disk(&self, share: Vec<(usize, PageNo, Entry)>) -> Vec<(usize, Option<Built>)> {
         for (_, page, _) in share.iter().filter(|_| share.len() > 1) {
-            _ = fadvise(
-                &self.file,
-                self.offset(page.0),
-                NonZero::new(self.page_size as u64),
-                Advice::WillNeed,
-            );
+            let length = NonZero::new(self.page_size as u64);
+            self.offset_of(*page)
+                .inspect(|offset| _ = fadvise(&self.file, *offset, length, Advice::WillNeed));
         }
         let read =
             |(place, page, entry)| (place, self.read_one(page, entry, File::read_exact_at).ok().flatten());
@@ -180,20 +217,25 @@ impl PresentFile {
         entry: Entry,
         read: impl Fn(&File, &mut [u8], u64) -> io::Result<()>,
     ) -> io::Result<Option<Built>> {
+        let Some(offset) = self.offset_of(page) else { return Ok(None) };
         let mut bytes = vec![0; self.page_size];
-        read(&self.file, &mut bytes, self.offset(page.0))?;
+        read(&self.file, &mut bytes, offset)?;
         let built = entry.check(page, bytes);
         if built.is_none()
             && let mut table = self.table.write()
             && table.get(page) == Some(entry)
         {
-            table.set(page, Entry::default());
+            table.unset(page);
         }
         Ok(built)
     }
 
-    fn offset(&self, page: u32) -> u64 {
-        u64::from(page - 1) * self.page_size as u64
+    fn offset_of(&self, page: PageNo) -> Option<u64> {
+        self.table.read().place(page).map(|(slot, _)| self.offset(slot))
+    }
+
+    fn offset(&self, slot: usize) -> u64 {
+        (slot * self.page_size) as u64
     }
 }
 
@@ -204,45 +246,64 @@ impl PresentFile {
         if *is_void { Err(io::Error::other("it has been purged")) } else { work() }
     }
 
-    /// Writes those of some pages, in rising order, for which there is room.
+    /// Writes some pages, which are in rising order.
     pub fn write(&self, pages: &[(PageNo, Built)]) -> io::Result<()> {
-        let limit = self.table.read().limit();
-        let pages = &pages[..pages.partition_point(|(page, _)| page.0 <= limit)];
-        for run in pages.chunk_by(|a, b| a.0.0 + 1 == b.0.0) {
-            let bytes = Vec::from_iter(run.iter().map(|(_, built)| &built.stored.page[..])).concat();
+        let place = |page: &(PageNo, Built)| self.table.read().place(page.0).map(|(slot, _)| slot);
+        let placed = Vec::from_iter(pages.iter().filter_map(|page| Some((place(page)?, page))));
+        for run in placed.chunk_by(|a, b| a.0 + 1 == b.0) {
+            let bytes = Vec::from_iter(run.iter().map(|(_, (_, built))| &built.stored.page[..])).concat();
             if bytes.len() != run.len() * self.page_size {
                 return Err(io::Error::other("the page size has changed"));
             }
-            self.unless_void(|| self.file.write_all_at(&bytes, self.offset(run[0].0.0)))?;
-            let entries = Vec::from_iter(run.iter().map(|(page, built)| (*page, Entry::of(*page, built))));
+            self.unless_void(|| self.file.write_all_at(&bytes, self.offset(run[0].0)))?;
+            let entries =
+                Vec::from_iter(run.iter().map(|(_, (page, built))| (*page, Entry::of(*page, built))));
             let mut table = self.table.write();
-            entries.into_iter().for_each(|(page, entry)| table.set(page, entry.unwrap_or_default()));
+            entries.into_iter().for_each(|(page, entry)| table.set(page, entry));
         }
         Ok(())
     }
 
     /// Forgets some pages, and gives their room back.
     pub fn remove(&self, pages: &PageSet) {
-        let limit = self.table.read().limit();
-        let held = Vec::from_iter(
-            pages.range(1..=limit.max(1)).filter(|it| self.table.read().get(PageNo(*it)).is_some()),
-        );
-        for run in held.chunk_by(|a, b| a + 1 == *b) {
-            run.iter().for_each(|page| self.table.write().set(PageNo(*page), Entry::default()));
+        let freed = Vec::from_iter(pages.iter().filter_map(|page| self.table.write().unset(PageNo(page))));
+        for run in freed.chunk_by(|a, b| a + 1 == *b) {
             let (flags, length) =
                 (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, run.len() * self.page_size);
             _ = fallocate(&self.file, flags, self.offset(run[0]), length as u64);
         }
     }
 
-    /// Has room for pages up to this one, and for no more.
-    pub fn set_limit(&self, limit: u32) -> io::Result<()> {
+    /// Forgets all pages.
+    pub fn clear(&self) -> io::Result<()> {
         let mut table = self.table.write();
-        let old = table.limit();
-        (limit + 1..=old).for_each(|page| table.set(PageNo(page), Entry::default()));
-        table.entries.resize(limit as usize, Entry::default());
+        let slots = table.entries.len();
+        (table.entries, table.count) = (vec![Entry::default(); slots], 0);
         drop(table);
-        if limit == old { Ok(()) } else { self.unless_void(|| self.file.set_len(self.offset(limit + 1))) }
+        self.unless_void(|| self.file.set_len(0).and_then(|()| self.file.set_len(self.offset(slots))))
+    }
+
+    /// Has slots for a database of `page_count` pages, but no more than `room`.
+    pub fn resize(&self, page_count: u32, room: u32) -> io::Result<()> {
+        let (old, was_shared, has_shrunk) = {
+            let table = self.table.read();
+            (table.slots(), !table.has_room_for_all(), page_count < table.page_count)
+        };
+        let slots = match room {
+            _ if page_count <= room => page_count,
+            _ if (room - room / LEEWAY * 2..=room).contains(&old) => old,
+            _ => room - room / LEEWAY,
+        };
+        if was_shared && (slots != old || has_shrunk) {
+            self.clear()?;
+        }
+        let mut table = self.table.write();
+        let is_same = table.slots() == slots;
+        table.truncate(slots);
+        table.entries.resize(slots as usize, Entry::default());
+        table.page_count = page_count;
+        drop(table);
+        if is_same { Ok(()) } else { self.unless_void(|| self.file.set_len(self.offset(slots as usize))) }
     }
 
     /// Empties it for good.

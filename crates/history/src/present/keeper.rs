@@ -118,7 +118,7 @@ impl Keeper {
             return Ok(false);
         }
         let changed = versions.changed(through.version, head.version).await?;
-        let Some(changed) = changed.filter(|_| head.shape.page_size == through.shape.page_size) else {
+        let Some(mut changed) = changed.filter(|_| head.shape.page_size == through.shape.page_size) else {
             return Ok(false);
         };
         let (presents, file, memory) =
@@ -129,8 +129,14 @@ impl Keeper {
             it.generation == generation && it.as_of >= through.version && !changed.contains(it.page.0)
         });
         self.write(arrivals.into_iter().map(|it| (it.page, it.built)).collect()).await?;
-        let limit = self.file.table.read().limit();
-        let mut pages = changed.iter().take_while(|page| *page <= limit).map(PageNo).peekable();
+        changed.remove_range(head.shape.page_count.saturating_add(1)..);
+        // One commit can touch a billion pages.
+        if changed.len() > self.file.table.read().slots().into() {
+            let file = self.file.clone();
+            on_disk(move || file.clear()).await?;
+            changed.clear();
+        }
+        let mut pages = changed.iter().map(PageNo).peekable();
         while pages.peek().is_some() {
             let batch = Vec::from_iter(pages.by_ref().take(BATCH_BYTES / head.shape.page_size.bytes()));
             self.renew(versions, batch, &head, generation).await?;
@@ -176,7 +182,12 @@ impl Keeper {
     async fn fill(&mut self, versions: &Versions) -> Result<(), Error> {
         let (through, limit) = {
             let table = self.file.table.read();
-            (table.through, table.limit())
+            (table.through, table.has_room_for_all().then(|| table.slots()))
+        };
+        // Only the readers know which part of a larger database is worth the room.
+        let Some(limit) = limit else {
+            self.filling = None;
+            return Ok(());
         };
         if self.filling.is_none()
             && versions.present.misses.load(Relaxed) * PAGES_FOR_A_MISS >= limit.max(1).into()

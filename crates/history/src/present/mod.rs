@@ -1,4 +1,5 @@
 //! *The present* of a busy database that does not fit in memory: a local file of its current pages, by their numbers.
+//! If there is no room for all of them, several share a slot, which has the last to have been missed or written.
 //!
 //! From the packs, a page takes a read in every layer that has changed it, and as many blocks to decompress. From here it takes one.
 //!

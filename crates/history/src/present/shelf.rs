@@ -29,7 +29,7 @@ const MOST_FILLING: usize = 2;
 const SHARE_OF_CACHE: f64 = 0.75;
 /// They give way so that a tenth of the disk, or this much, stays free.
 const MOST_LEFT_FREE: u64 = 4 << 30;
-/// A table takes 16 bytes of memory for each page, so this keeps all of them to a quarter of the memory for pages of 4 KiB.
+/// A table takes 20 bytes of memory for each page, so this keeps all of them to a third of the memory for pages of 4 KiB.
 const PAGES_FOR_MEMORY: u64 = 64;
 
 /// The files in which busy databases that do not fit in memory keep their current pages.
@@ -93,7 +93,8 @@ impl Presents {
     }
 
     fn lend(&self) {
-        self.cache.iter().for_each(|cache| cache.lend(self.taken()[1]));
+        let claims = || self.files.lock().values().map(|it| it.file.claim()).sum();
+        self.cache.iter().for_each(|cache| cache.lend(claims()));
     }
 }
 
@@ -137,7 +138,7 @@ impl Presents {
         let most = most.min(available.saturating_sub(margin)).min(memory.saturating_mul(PAGES_FOR_MEMORY));
         let room =
             most.saturating_sub(given.saturating_sub(file.bytes()[1])) / head.shape.page_size.bytes() as u64;
-        file.set_limit(room.min(head.shape.page_count.into()) as u32)?;
+        file.resize(head.shape.page_count, room.try_into().unwrap_or(u32::MAX))?;
         self.lend();
         Ok(())
     }

@@ -23,7 +23,11 @@ fn server(world: &mut World, folder: &Path) -> Arc<Archive> {
 }
 
 fn server_with_memory(world: &mut World, folder: &Path, bytes: u64) -> Arc<Archive> {
-    let presents = Presents::within(DiskCache::open(folder.into(), 64 << 20).unwrap());
+    server_with_disk(world, folder, bytes, 64 << 20)
+}
+
+fn server_with_disk(world: &mut World, folder: &Path, bytes: u64, disk: u64) -> Arc<Archive> {
+    let presents = Presents::within(DiskCache::open(folder.into(), disk).unwrap());
     (world.options.presents, world.options.cache_bytes) = (Some(presents), bytes);
     let server = world.server();
     world.options.presents = None;
@@ -111,6 +115,27 @@ async fn only_the_pages_that_are_damaged_come_from_the_packs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_with_room_for_only_some_pages_has_those_that_are_read() {
+    let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
+    let server = server_with_disk(&mut world, folder.path(), 4 << 10, u64::from(PAGES) * 512 / 2);
+    let (db, server) = aged_on(&mut world, server).await;
+    let (versions, head) = (db.history.versions(), db.head().version);
+    for wanted in [PAGES - 99..=PAGES, 1..=100, 171..=270] {
+        let mut from_file = 0;
+        for _ in 0..3 {
+            let before = server.presents().unwrap().reads();
+            for (page, content) in db.versions[head.0 as usize].1.iter().filter(|it| wanted.contains(it.0)) {
+                assert_eq!(versions.read(PageNo(*page), head).await.unwrap().unwrap().page, content);
+            }
+            from_file = server.presents().unwrap().reads() - before;
+            sleep(A_WHILE).await;
+        }
+        assert!(from_file >= 80, "{from_file} of {wanted:?}");
+    }
+    assert!(server.presents().unwrap().bytes() <= u64::from(PAGES) * 512 / 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_file_has_a_name_and_those_of_an_earlier_release_are_deleted() {
     let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
     fs::create_dir(folder.path().join("present")).unwrap();
@@ -160,10 +185,12 @@ async fn a_purge_leaves_no_file_whether_it_is_open_or_not() {
 
 #[tokio::test(start_paused = true)]
 async fn every_version_is_right_through_any_commits_folds_collections_and_moves() {
-    for seed in 0..6 {
+    // The last six have room for only some of the pages, or for all only at times.
+    for (seed, disk) in (0..).zip([64 << 10; 6].into_iter().chain([64, 80, 96, 112, 136, 160])) {
         let (mut world, folders) = (World::new(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
-        let (mut rng, servers) =
-            (fastrand::Rng::with_seed(seed), folders.each_ref().map(|it| server(&mut world, it.path())));
+        let start =
+            |folder: &tempfile::TempDir| server_with_disk(&mut world, folder.path(), 32 << 10, disk << 10);
+        let (mut rng, servers) = (fastrand::Rng::with_seed(seed), folders.each_ref().map(start));
         let (mut db, mut owner) = (world.create_on(servers[0].clone(), seed).await, 0);
         db.load(200).await;
         *world.stores.delays.lock() = Some(rng.fork());

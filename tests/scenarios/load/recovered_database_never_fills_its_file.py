@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-"""After a recovery, the file of current pages never holds a page that has changed since, and the server fills it again for
-ever.
-
-Cause: versions leap to the microseconds since 1970, and an entry of the file's table has only 48 bits for its version
-(history/src/present/file.rs). So the page is written and gets no entry, and the misses start the next filling.
+"""After a recovery, whose versions leap ahead, the file of current pages must hold the pages that have changed since.
 
 Control: the database is not recovered.
 """

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-"""A database that is larger than its share of the disk cache gets a file of its oldest pages, and its newest rows come from S3.
-
-Cause: the room is turned into a highest page number (history/src/present/shelf.rs), and any page above it is dropped. The whole
-room is taken from the copies of packs at once, whether or not the file is ever read.
+"""A database that is larger than its share of the disk cache must get the rows that are read from that disk, and not from S3.
 
 Control: the readers want the oldest quarter of the rows.
 """
