@@ -3,11 +3,12 @@
 //! The owner knows a writer by its link, so a transaction keeps its course unless that fails. To change it is like a reset of the
 //! link. The threads that keep the connection's lock and its snapshot share it.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
+use pagefold_protocol::Handle;
 use pagefold_protocol::transaction::{CourseNo, HeldLock, Request};
 
 use super::link::Link;
@@ -32,6 +33,29 @@ struct State {
     is_open: bool,
     /// Absent until it first takes a relay.
     number: Option<CourseNo>,
+}
+
+/// The connection to which a lock has last been passed in this process, and the relay by which it was held.
+#[derive(Default)]
+pub struct Succession {
+    /// It keeps the lock off the path of all other requests.
+    is_due: AtomicBool,
+    next: Mutex<Option<(Handle, Option<Arc<Relay>>)>>,
+}
+
+impl Succession {
+    fn set(&self, successor: Handle, relay: Option<Arc<Relay>>) {
+        let mut next = lock(&self.next);
+        *next = Some((successor, relay));
+        self.is_due.store(true, SeqCst);
+    }
+
+    fn take(&self, own: Handle) -> Option<Option<Arc<Relay>>> {
+        let mut next = self.is_due.load(SeqCst).then(|| lock(&self.next))?;
+        let (_, relay) = next.take_if(|(successor, _)| *successor == own)?;
+        self.is_due.store(false, SeqCst);
+        Some(relay)
+    }
 }
 
 impl State {
@@ -66,6 +90,19 @@ impl Course {
     /// Has the rest of the transaction go to the owner.
     pub fn turn_to_owner(&self) {
         lock(&self.state).turn_to(None);
+    }
+
+    /// Comes before a holder passes its lock on. The owner looks for the successor on the holder's own link.
+    pub fn leave_to(&self, successor: Handle) {
+        let relay = lock(&self.state).relay.clone();
+        self.route.succession.set(successor, relay);
+    }
+
+    /// Takes the course of a holder that has passed its lock to this connection, if one has.
+    pub fn follow_lock(&self, own: Handle) {
+        if let Some(relay) = self.route.succession.take(own) {
+            lock(&self.state).turn_to(relay);
+        }
     }
 
     /// The request that brings a reservation to its present link. The link must be looked up after this, or one that it has

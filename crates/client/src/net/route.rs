@@ -13,6 +13,7 @@ use pagefold_protocol::{Answer, Name, Request};
 
 use super::baton::Baton;
 use super::call::Call;
+use super::course::Succession;
 use super::failure::Fault;
 use super::gate::Gates;
 use super::link::Link;
@@ -40,6 +41,7 @@ pub struct Route {
     pub read_outage: Arc<PartialOutage>,
     pub gates: Gates,
     pub relays: Arc<Relays>,
+    pub succession: Succession,
     /// The request that shows a new owner what the process has seen.
     pub comparison: Baton<Option<(Call, Vec<Snapshot>)>>,
     step: Mutex<Step>,
@@ -116,6 +118,7 @@ impl Route {
             name,
             id,
             relays: Relays::new(lineage.clone()),
+            succession: Succession::default(),
             lineage,
             writable,
             outages,

@@ -4,8 +4,8 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pagefold_protocol::Request;
 use pagefold_protocol::transaction::{self, HeldLock, HoldNo, SURELY_HELD};
+use pagefold_protocol::{Handle, Request};
 
 use super::{Outcome, Remote};
 use crate::Error;
@@ -89,6 +89,12 @@ impl Remote {
             .watch(self.handle, KeptLock { network, claim, number: self.open_hold, description, hold });
         // The link that brought the grant may have been replaced since, so the next request reclaims in any case.
         self.claim = Some((claim, Weak::new()));
+    }
+
+    /// Has the owner keep the next turn for another connection of this process.
+    pub fn pass_lock(&mut self, successor: Handle) {
+        self.course.leave_to(successor);
+        self.tell(&transaction::Request::PassLock(successor));
     }
 
     /// Whether it has been granted a lock that it would reclaim, or on which rows rest.

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-"""With relays, a request's second SQLAlchemy session is often not handed the first one's lock, and is busy with no fault.
-
-Cause: `PassLock` names the successor by its handle alone, and the owner looks for that handle on the holder's own link
-(server/src/owner/serial/input.rs). But each connection chooses its relay by itself. So the lock goes to the first in line,
-whose commit makes the second session's read stale.
+"""With relays too, a request's second SQLAlchemy session must be handed the first one's lock.
 
 Control: the same program, with no relays.
 """
