@@ -24,7 +24,7 @@ use crate::log;
 use crate::proof::Prover;
 use crate::replayed::Followed;
 use crate::sightings::Sightings;
-use crate::{Archive, Error, History, Preload, Versions};
+use crate::{Archive, Error, History, Preload, Preloaded, Versions};
 
 /// An owner waits this long for an answer to an announcement, and as long again for each [`COPY_RATE`] bytes.
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
@@ -237,9 +237,9 @@ impl Follower {
 
     /// Brings the next part of a small database into the cache. A busy one's new owner would otherwise build each page
     /// just when all of its clients have been kept waiting.
-    pub async fn preload(&mut self) -> Result<(), Error> {
-        let Some(versions) = &self.versions else { return Ok(()) };
-        self.preload.step(versions).await.map(drop)
+    pub async fn preload(&mut self) -> Result<Preloaded, Error> {
+        let Some(versions) = &self.versions else { return Ok(Preloaded::Never) };
+        self.preload.step(versions).await
     }
 }
 

@@ -31,7 +31,7 @@ use crate::{Commit, Error, History, Pushed, Urgency, Versions, in_spare_time};
 /// An owner waits this long for a job, and a second more for each [`SLOWEST_RATE`] bytes.
 const LEAST_TIME: Duration = Duration::from_secs(15);
 const SLOWEST_RATE: u64 = 1 << 20;
-/// A job that holds up folds is given up once a commit has waited for its fold this much longer than it should.
+/// A job that holds up folds is given up once a commit has waited this long beyond the time at which its fold is due.
 const LEEWAY: Duration = Duration::from_secs(4);
 /// Or once the log has this share of its room. Commits slow down only later.
 const FULLEST_LOG: f64 = 0.25;
@@ -123,6 +123,16 @@ impl History {
     pub fn use_workers(&self, workers: Arc<dyn Workers>) {
         _ = self.jobs.workers.set(workers);
     }
+
+    /// After how long a fold is due. With workers that is sooner, so that one which has to be taken back is still in time.
+    pub(crate) fn fold_after(&self) -> Duration {
+        let usual = self.archive.options.fold_after;
+        if self.jobs.workers.get().is_some_and(|it| it.any()) {
+            usual - LEEWAY.min(usual / 10)
+        } else {
+            usual
+        }
+    }
 }
 
 /// An owner's side of its jobs.
@@ -158,7 +168,7 @@ impl<'a> Delegator<'a> {
     fn is_overdue(&self) -> bool {
         let (archive, cell) = (&self.history.archive, self.history.whereabouts().cell());
         self.holds_up_folds
-            && (self.history.checkpoints().recovery_lag() > archive.options.fold_after + LEEWAY
+            && (self.history.checkpoints().recovery_lag() > self.history.fold_after() + LEEWAY
                 || archive.fullness(cell) > FULLEST_LOG)
     }
 

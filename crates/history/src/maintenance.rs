@@ -254,10 +254,10 @@ impl History {
         // A commit must be folded before it can be collected, so a short window calls for early folds.
         // Each database has a period of its own, or those that woke together would fold together for ever.
         let share = 1.0 - (xxh3_64(&self.id.0.to_le_bytes()) % 256) as f64 / 2560.0;
-        let state = self.versions.state.read();
+        let (fold_after, state) = (self.fold_after(), self.versions.state.read());
         let pages: usize =
             state.memtable.segments_after(state.manifest.folded.version).map(|it| it.pages.len()).sum();
-        let for_recovery = self.archive.options.fold_after.saturating_sub(COLD_PAGE.mul_f64(pages as f64));
+        let for_recovery = fold_after.saturating_sub(COLD_PAGE.mul_f64(pages as f64));
         for_recovery.min(state.manifest.retention / 4).mul_f64(share)
     }
 

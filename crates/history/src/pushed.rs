@@ -8,7 +8,7 @@ use pagefold_format::{Page, PageNo, Timestamp, Version};
 
 use crate::log::LogValue;
 use crate::replayed::Followed;
-use crate::{Error, Follower, Record, Versions};
+use crate::{Error, Follower, Record, Versions, keys};
 
 /// A follower's versions, while only pushes move their head. The follower's steps go on copying packs.
 ///
@@ -69,6 +69,13 @@ impl Pushed {
         // First, or it would seem to be ahead for a moment.
         self.through.fetch_max(last, SeqCst);
         value.append_to(&self.versions, layer_refs, Version(u64::MAX), true, &mut note).await.map(drop)
+    }
+
+    /// Takes a [`Staged::root_to_push`](crate::Staged::root_to_push), whose commit is about to be appended.
+    pub fn keep_root(&self, pushed: &[u8]) -> Result<(), Error> {
+        let (layer, extent, root) = keys::decode(pushed)?;
+        self.versions.archive.packs.keep_root(layer, extent, root);
+        Ok(())
     }
 
     /// Goes by a newer manifest, and lets go of what was folded before.

@@ -242,6 +242,11 @@ impl Staged {
         })
     }
 
+    /// What spares a follower the read of the pack store, if it is given to [`Pushed::keep_root`](crate::Pushed::keep_root).
+    pub fn root_to_push(&self) -> bytes::Bytes {
+        crate::keys::encode(&(self.layer.id, self.layer.root, &*self.root))
+    }
+
     /// The pages written or freed.
     pub fn pages(&self) -> &PageSet {
         &self.root.pages

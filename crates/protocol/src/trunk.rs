@@ -151,6 +151,10 @@ pub enum Down {
     Cancel(JobNo),
     /// The owner times its way back. It is sent only once the upgrade to version 8 is complete.
     Echo,
+    /// Part of a long message has come, behind which the relay's questions wait. Since version 8.
+    Alive,
+    /// The root of a layer that the next [`Down::Log`] names, in `history`'s own encoding. Since version 8.
+    Root(Bytes),
 }
 
 /// Whom a relay has attached to.

@@ -87,6 +87,11 @@ impl Packs {
         self.block(layer, layer.root).await
     }
 
+    /// Keeps a root that has come by another way than the pack store.
+    pub fn keep_root(&self, layer: LayerId, extent: Extent, root: Root) {
+        self.indexes.insert((layer, extent), Cached::new(root, &extent));
+    }
+
     pub fn cached_root(&self, layer: &Layer) -> Option<Arc<Root>> {
         self.indexes.get(&(layer.id, layer.root)).map(Cached::block)
     }

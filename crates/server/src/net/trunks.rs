@@ -8,13 +8,13 @@ use futures::TryFutureExt;
 use pagefold_access::tls::unverified;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::frame::{self, Decoder};
-use pagefold_protocol::trunk::{Down, Up};
+use pagefold_protocol::trunk::{ASK_EVERY, Down, Up};
 use rustix::net::sockopt;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::outbox::Outbox;
 use super::unauthenticated::UnauthenticatedPeer;
@@ -123,10 +123,15 @@ impl Wire {
         // Counting ticks spares the relay when it is this server that stalls.
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut flushing = std::pin::pin!(trunk.keep_flushing());
+        let mut showed_life = Instant::now();
         while silent_for <= LONGEST_SILENCE {
             let mut failure = None;
             end.handle(std::iter::from_fn(|| self.decoder.frame().map_err(|it| failure = Some(it)).ok()?));
             failure.map_or(Ok(()), |error| Err(io::Error::other(error)))?;
+            if silent_for == 0 && self.decoder.is_amid_frame() && showed_life.elapsed() >= ASK_EVERY / 2 {
+                showed_life = Instant::now();
+                trunk.show_life();
+            }
             tokio::select! {
                 biased;
                 () = &mut flushing => return Ok(()),
@@ -145,6 +150,7 @@ impl Wire {
         let opening = self.bytes_at::<{ Opening::BYTES }>(0).await?;
         let opening = Opening::decode(&opening).ok_or(io::ErrorKind::InvalidData)?;
         node.standbys.hear_call(opening.database);
+        node.await_takeover(opening.database).await;
         let owner =
             node.owner(opening.database).ok_or_else(|| io::Error::other("a relay seeks another owner"))?;
         let read = async || proof::secret(&*node.groups.of(opening.database).await?).await;

@@ -97,6 +97,7 @@ impl Batch {
             return Vec::new();
         }
         let durable_at = Instant::now();
+        records.iter().filter_map(|it| it.staged.as_ref()).for_each(|staged| owner.trunks.push_root(staged));
         let pushed = owner.trunks.push(&write, records[records.len() - 1].commit);
         // The receipts stay until this is done, so that each commit can be found in one place or the other.
         let count = records.len();

@@ -109,6 +109,16 @@ impl Lease {
     /// Succeeds only if no other server can yet have taken over a database whose ownership record names this lease.
     pub fn check(&self) -> Result<(), Refusal> {
         self.note_use();
+        self.check_term()
+    }
+
+    /// The same for a question that no client waits for. It keeps the lease from lapsing, but is no sign that clients get through.
+    pub fn check_idly(&self) -> Result<(), Refusal> {
+        self.note_watcher();
+        self.check_term()
+    }
+
+    fn check_term(&self) -> Result<(), Refusal> {
         if self.is_lost() {
             return Err(Refusal::NotOwner);
         }

@@ -132,14 +132,15 @@ impl OwnershipRecord {
 
 impl Node {
     /// Where a client should go for a database. If it has no live owner, this finds it one. `access` is that of
-    /// whoever names the suspects.
+    /// the client that names the suspects. Without one, an owner is replaced only if it has stopped renewing its lease.
     pub async fn route(
         &self,
         database: DatabaseId,
         mut suspects: Vec<String>,
         chosen: bool,
-        access: Access,
+        access: impl Into<Option<Access>>,
     ) -> Result<Destination, Refusal> {
+        let access = access.into();
         let group = self.groups.of(database).await?;
         // A server that is leaving still shows the way to the databases that it has handed over.
         let is_leaving = self.owners.accepting().is_err();
@@ -200,7 +201,8 @@ impl Node {
                     match verdict? {
                         Verdict::Over => {}
                         Verdict::Unused
-                            if self.could_another_open(&group, database, *nonce).await?
+                            if let Some(access) = access
+                                && self.could_another_open(&group, database, *nonce).await?
                                 && release_requests::admit(
                                     &group,
                                     &ownership,
@@ -244,6 +246,13 @@ impl Node {
             }
         }
         Err(Refusal::Later("servers are racing for the database".into()))
+    }
+
+    /// Returns once this server is not in the middle of taking a database over, or of releasing it.
+    pub async fn await_takeover(&self, database: DatabaseId) {
+        if self.handovers.takeovers.is_under_way(database) {
+            _ = self.handovers.takeovers.share(database, async { Ok(false) }).await;
+        }
     }
 
     /// Whether a database's owner went down along with this server, which has only just started again. The first to start

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
-use pagefold_history::{Archive, Feed, Follower, Pace, await_followers, in_spare_time};
+use pagefold_history::{Archive, Feed, Follower, Pace, Preloaded, await_followers, in_spare_time};
 use pagefold_protocol::Refusal;
 use pagefold_store::unhurried_if;
 use parking_lot::Mutex;
@@ -119,6 +119,8 @@ struct Followed {
     duty: watch::Sender<Duty>,
     /// Whether it has caught up since its last invitation.
     is_warm: AtomicBool,
+    /// Whether it has once had as much of the database in memory as it is going to read there unasked.
+    is_preloaded: AtomicBool,
     /// Set by an invitation to succeed, until it begins to check its copies.
     is_summoned: AtomicBool,
     is_promoted: AtomicBool,
@@ -157,6 +159,10 @@ pub struct Following {
 impl Following {
     pub fn is_warm(&self) -> bool {
         self.followed.is_warm.load(Relaxed)
+    }
+
+    pub fn is_preloaded(&self) -> bool {
+        self.followed.is_preloaded.load(Relaxed)
     }
 
     pub fn feed(&self) -> &Feed {
@@ -289,6 +295,7 @@ impl Standbys {
             pace,
             duty: watch::Sender::new(duty),
             is_warm,
+            is_preloaded: false.into(),
             is_summoned,
             is_promoted,
             promotion,
@@ -333,8 +340,21 @@ impl Standbys {
                 Err(error) => tracing::debug!(%database, %error, "a standby will try again to catch up"),
             }
             if duty == Duty::Close && followed.is_warm.load(Relaxed) {
-                // What fails is tried again after the next step.
-                _ = timeout(FOLLOW_EVERY, follower.preload()).await;
+                // A new relay waits for all of it. What fails is tried again after the next step.
+                let is_awaited = followed.is_relayed() && !followed.is_preloaded.load(Relaxed);
+                let preload = async {
+                    while follower.preload().await? == Preloaded::Part {
+                        if !is_awaited {
+                            return Ok(false);
+                        }
+                    }
+                    Ok::<_, pagefold_history::Error>(true)
+                };
+                match timeout(FOLLOW_EVERY, preload).await {
+                    Ok(Ok(true)) => followed.is_preloaded.store(true, Relaxed),
+                    Err(_) if is_awaited => continue,
+                    _ => {}
+                }
             }
             // One that only relays leaves its cores to its clients.
             if duty > least {

@@ -123,6 +123,11 @@ impl Kept {
         })
     }
 
+    /// Whether the owner has nothing of its transaction yet, which may then as well take another way.
+    pub fn begins(&self) -> bool {
+        matches!(self, Self::Comparison | Self::Begin(_) | Self::FirstStatement(..) | Self::NewReservation(_))
+    }
+
     /// Puts it together with the owner's decision. `None` if that is for another kind of request.
     pub fn join(self, decision: trunk::Decision) -> Option<(Decision, Asker)> {
         Some(match (self, decision) {

@@ -1,14 +1,15 @@
 //! A relay's life: it warms up, attaches to the owner, and does so again whenever that changes or its trunk fails.
 //!
-//! Its clients no longer talk to the owner, so it also does what they would if that fell silent: it names it as a suspect.
+//! Its clients no longer talk to the owner, so it is the one to watch the lease of an owner that falls silent. But it accuses nobody:
+//! an owner that goes on renewing keeps its database, unless a client complains.
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_history::Pushed;
 use pagefold_protocol::admin::Destination;
@@ -24,9 +25,11 @@ use crate::node::Node;
 use crate::ownership::Following;
 
 const TICK: Duration = Duration::from_millis(20);
-/// A trunk is closed once a question has gone unanswered for this long, though the owner keeps its lease. The writers on it can
-/// then reclaim their locks by another way, well before those lapse.
+/// A trunk is closed once a question has waited this long with no message at all, though the owner keeps its lease. The writers on
+/// it can then reclaim their locks by another way, well before those lapse.
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+/// A writer that waits for a page holds others up, so a small database is first read into memory. But the owner wants help soon.
+const TO_PRELOAD: Duration = Duration::from_secs(2);
 /// For the connection, its proof, and the owner's first message.
 const TO_ATTACH: Duration = Duration::from_secs(3);
 /// The pause between attempts is a quarter of the time for which they have failed, within these bounds.
@@ -60,6 +63,16 @@ struct Relay<'a> {
 struct Attached {
     uplink: Arc<Uplink>,
     pushed: Pushed,
+    hearing: Hearing,
+}
+
+/// How the owner's messages are coming.
+#[derive(Default)]
+struct Hearing {
+    /// The ticks since the last one was taken up.
+    quiet_ticks: AtomicU32,
+    /// Whether that one is still being applied, so that the silence is this server's own.
+    is_applying: AtomicBool,
 }
 
 impl Drop for Attached {
@@ -94,6 +107,10 @@ impl Relay<'_> {
     /// Returns only if the database is gone.
     async fn keep_attaching(&self, following: &Following) {
         while !following.is_warm() {
+            sleep(TICK).await;
+        }
+        let began = Instant::now();
+        while !following.is_preloaded() && began.elapsed() < TO_PRELOAD {
             sleep(TICK).await;
         }
         // When it last served, and when the database was last known to have an owner.
@@ -132,10 +149,10 @@ impl Relay<'_> {
         }
     }
 
-    /// As for a client. A takeover that this starts goes on though the relay ends, as it will when its follower is taken.
+    /// A takeover that this starts goes on though the relay ends, as it will when its follower is taken.
     async fn find_owner(&self, suspects: Vec<String>, may_take_over: bool) -> Result<Destination, Refusal> {
         let (node, database) = (self.node.clone(), self.listed.database);
-        let route = async move { node.route(database, suspects, may_take_over, Access::Admin).await };
+        let route = async move { node.route(database, suspects, may_take_over, None).await };
         tokio::spawn(route).await.unwrap_or(Err(Refusal::Abandoned))
     }
 
@@ -167,11 +184,11 @@ impl Relay<'_> {
             let head = (attachment.head.version, attachment.head.time);
             let pushed = following.feed().attach(head).await.map_err(End::astray)?;
             let uplink = Uplink::new(attachment, pushed.versions().clone(), trunk, &self.node.owners.backlog);
-            let attached = Attached { uplink, pushed };
+            let attached = Attached { uplink, pushed, hearing: Hearing::default() };
             tokio::select! {
                 biased;
                 never = attached.uplink.keep_sending() => match never {},
-                end = watch(&attached.uplink, &doubt) => Err(end),
+                end = watch(&attached, &doubt) => Err(end),
                 end = self.listen(&attached, &mut downs, &doubt) => end,
             }
         };
@@ -198,7 +215,7 @@ impl Relay<'_> {
     /// Acts on the owner's messages, in their order.
     async fn listen(
         &self,
-        Attached { uplink, pushed }: &Attached,
+        Attached { uplink, pushed, hearing }: &Attached,
         downs: &mut Downs,
         doubt: &Notify,
     ) -> Result<Infallible, End> {
@@ -211,7 +228,13 @@ impl Relay<'_> {
                 self.listed.publish(Some(uplink.clone()));
                 uplink.tell(&Up::Serving);
             }
-            match next(downs).await? {
+            hearing.is_applying.store(false, Relaxed);
+            let message = next(downs).await?;
+            hearing.quiet_ticks.store(0, Relaxed);
+            hearing.is_applying.store(true, Relaxed);
+            match message {
+                Down::Alive => {}
+                Down::Root(root) => pushed.keep_root(&root).map_err(End::astray)?,
                 Down::Log(value) => {
                     let note = |record: &_, images: &_| invalidations.extend([(record, images)].into_iter());
                     pushed.append(&value, note).await.map_err(End::astray)?;
@@ -246,13 +269,15 @@ impl Relay<'_> {
 }
 
 /// Returns once the owner has been silent for too long. Before that it raises `doubt`.
-async fn watch(uplink: &Uplink, doubt: &Notify) -> End {
+async fn watch(Attached { uplink, hearing, .. }: &Attached, doubt: &Notify) -> End {
     loop {
         sleep(TICK).await;
-        match uplink.tick(TICK) {
-            waited if waited >= LONGEST_SILENCE => return End::unheard("it does not answer"),
-            waited if waited >= SILENCE => doubt.notify_one(),
-            _ => {}
+        let silence = uplink.tick(TICK).min(TICK * (hearing.quiet_ticks.fetch_add(1, Relaxed) + 1));
+        match (silence >= LONGEST_SILENCE, hearing.is_applying.load(Relaxed)) {
+            (true, true) => return End::astray("it is slow to apply what the owner has sent"),
+            (true, false) => return End::unheard("it does not answer"),
+            (false, false) if silence >= SILENCE => doubt.notify_one(),
+            (false, _) => {}
         }
     }
 }

@@ -34,8 +34,10 @@ use crate::request::expiry;
 use crate::request::reply::{Peer, Reply};
 use crate::served::Served;
 
-/// After this long without an answer, clients are sent elsewhere and the owner is suspected. A client waits as long.
+/// After this long without an answer, new transactions are sent elsewhere and the owner's lease is watched. A client waits as long.
 pub const SILENCE: Duration = Duration::from_millis(120);
+/// A relay that takes longer to read an answer's pages may be cut off from the pack store, which the owner need not be.
+const READ_LIMIT: Duration = Duration::from_secs(2);
 /// The owner's word that writers work side by side is used for this long. It is only advice.
 const ENTRY_LASTS: Duration = Duration::from_millis(20);
 /// The task that hears the owner begins so many readers itself. It leaves more to others, since the log comes first.
@@ -109,7 +111,7 @@ impl Uplink {
         };
         Arc::new(Self {
             share: DatabaseQuota::of(backlog, listing.id),
-            served: Served::new(listing, origins, reader),
+            served: Served::with_read_limit(listing, origins, reader, Some(READ_LIMIT)),
             began: Instant::now(),
             is_attached,
             last_pushed: OnceLock::new(),
@@ -123,7 +125,11 @@ impl Uplink {
 
     /// Fails unless the owner answers.
     pub fn check_heard(&self) -> Result<(), Refusal> {
-        (self.is_attached.load(SeqCst) && !self.is_silent.load(SeqCst)).then_some(()).ok_or(Refusal::Detached)
+        (!self.is_silent.load(SeqCst)).then_some(()).ok_or(Refusal::Detached).and(self.check_attached())
+    }
+
+    fn check_attached(&self) -> Result<(), Refusal> {
+        self.is_attached.load(SeqCst).then_some(()).ok_or(Refusal::Detached)
     }
 
     /// Whether a version's pages can be read here, with no word from the owner. Once it has ended, its versions follow the
@@ -198,11 +204,12 @@ impl Uplink {
         self.tell(&Up::Request { client, id: frame::ONE_WAY, request, precheck: None });
     }
 
-    /// Sends a request, once.
+    /// Sends a request, once. While the owner is silent, only a transaction that has something to lose elsewhere waits for it here.
     pub(super) fn forward(&self, request: Request, precheck: Option<Precheck>, forwarded: Forwarded) {
         let mut state = self.state.lock();
         let is_open = state.clients.contains_key(&forwarded.client.number);
-        if let Err(refusal) = self.check_heard().and(is_open.then_some(()).ok_or(Refusal::NotOwner)) {
+        let heard = if forwarded.kept.begins() { self.check_heard() } else { self.check_attached() };
+        if let Err(refusal) = heard.and(is_open.then_some(()).ok_or(Refusal::NotOwner)) {
             drop(state);
             return forwarded.reply.refuse(refusal);
         }

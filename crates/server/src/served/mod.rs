@@ -12,11 +12,13 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use pagefold_history::Origin;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::transaction::Answer;
+use tokio::time::timeout;
 
 pub use self::completion::{Asker, Decider, Decision};
 use self::progress::CacheProgress;
@@ -37,12 +39,23 @@ pub struct Served {
     pub cache_progress: CacheProgress,
     pub traffic: Arc<Traffic>,
     pub work_time: WorkTime,
+    /// At a relay, how long an answer may wait for its pages. Then its client is sent to the owner.
+    read_limit: Option<Duration>,
 }
 
 impl Served {
     pub fn new(listing: Listing, origins: Vec<Origin>, reader: Reader) -> Arc<Self> {
+        Self::with_read_limit(listing, origins, reader, None)
+    }
+
+    pub fn with_read_limit(
+        listing: Listing,
+        origins: Vec<Origin>,
+        reader: Reader,
+        read_limit: Option<Duration>,
+    ) -> Arc<Self> {
         let (cache_progress, traffic, work_time) = Default::default();
-        Arc::new(Self { listing, origins, reader, cache_progress, traffic, work_time })
+        Arc::new(Self { listing, origins, reader, cache_progress, traffic, work_time, read_limit })
     }
 
     /// Answers from a task of its own, for a request that needs I/O.
@@ -67,7 +80,10 @@ impl Served {
     }
 
     async fn answer_with(self: Arc<Self>, mut reply: Option<Reply>, mut work: Pin<Box<Work>>) {
-        poll_fn(|context| self.poll_answer(&mut reply, work.as_mut(), context)).await;
+        let answer = poll_fn(|context| self.poll_answer(&mut reply, work.as_mut(), context));
+        let Some(read_limit) = self.read_limit else { return answer.await };
+        _ = timeout(read_limit, answer).await;
+        reply.into_iter().for_each(|it| it.refuse(Refusal::Ailing("the relay is slow to read pages".into())));
     }
 
     /// Goes on with an answer, and sends it if it is ready. Its time is counted, but it is never held back half done,

@@ -100,6 +100,7 @@ pub async fn be_owners_end(
     };
     let (security, wire) = (Security::default(), Arc::new(down));
     node.standbys.hear_call(database);
+    node.await_takeover(database).await;
     let Some(mut end) = OwnerEnd::attach(&node, queue.clone(), security, (database, relay), wire) else {
         return;
     };

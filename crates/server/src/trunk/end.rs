@@ -71,6 +71,7 @@ impl OwnerEnd {
         };
         match node.owners.entry(database).ok_or(Refusal::NotOwner).and_then(add) {
             Ok((trunk, entry)) => {
+                trunk.is_current.store(node.upgrade.is_complete(ProtocolVersion::V8), Relaxed);
                 trunk.flush();
                 entry.owner.trunks.warmth.preload(entry.owner.history().versions());
                 let (node, clients) = (node.clone(), BTreeMap::new());
@@ -176,7 +177,7 @@ impl OwnerEnd {
         reader.authority().check_settled()?;
         // Pins for nobody would keep an idle database's past from being collected.
         let head = match readers {
-            0 => reader.authority().confirm().map(|()| owner.history().head().version),
+            0 => owner.lease().check_idly().map(|()| owner.history().head().version),
             _ => owner.vouch(),
         };
         let head = head.inspect_err(|refusal| owner.heed(refusal))?;
@@ -203,6 +204,7 @@ impl OwnerEnd {
         if self.entry.owner.is_stopped() {
             return self.trunk.end(Refusal::NotOwner);
         }
+        self.trunk.is_current.store(self.node.upgrade.is_complete(ProtocolVersion::V8), Relaxed);
         self.entry.owner.trunks.warmth.preload(self.entry.owner.history().versions());
         let has_ended = |_: &ClientNo, Client { session, .. }: &mut Client| {
             session.authorization.grant(&self.node.tenants).is_err()

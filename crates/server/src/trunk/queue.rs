@@ -24,6 +24,8 @@ pub struct Trunk {
     pub relay: String,
     /// Whether clients may be sent there.
     pub is_serving: AtomicBool,
+    /// Whether the relay is sure to understand the messages of version 8.
+    pub(super) is_current: AtomicBool,
     pub(super) jobs: OpenJobs,
     pub(super) echoes: Mutex<Echoes>,
     wire: Arc<dyn Peer>,
@@ -49,6 +51,7 @@ impl Trunk {
         Arc::new(Self {
             relay,
             is_serving: false.into(),
+            is_current: false.into(),
             jobs: OpenJobs::default(),
             echoes: Mutex::default(),
             wire,
@@ -63,6 +66,13 @@ impl Trunk {
             Ok(frame) => self.put_frame(&frame),
             // The relay would wait for it for ever.
             Err(error) => self.end(Refusal::Unavailable(error.to_string())),
+        }
+    }
+
+    /// Tells the relay that part of a long message has come, behind which its questions wait.
+    pub fn show_life(&self) {
+        if self.is_current.load(SeqCst) {
+            self.put(&Down::Alive);
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use pagefold_history::Commit;
+use pagefold_history::{Commit, Staged};
 use pagefold_protocol::trunk::Down;
 use pagefold_protocol::{Refusal, frame};
 use pagefold_store::Write;
@@ -16,6 +16,9 @@ use super::Trunk;
 use super::warmth::Warmth;
 use crate::provenance::contact::Secret;
 use crate::request::reply::Peer;
+
+/// A larger one is of gigabytes of scattered pages, and would count towards cutting a relay off.
+const LARGEST_ROOT: usize = 1 << 20;
 
 pub struct Trunks {
     state: Mutex<State>,
@@ -54,6 +57,18 @@ impl Trunks {
             state.trunks.iter().for_each(|trunk| trunk.put_log(&frame));
         }
         Held(self)
+    }
+
+    /// Queues the root of a large commit's layer. Call it before that commit is pushed, or each relay stops to read the pack store.
+    pub fn push_root(&self, staged: &Staged) {
+        let trunks = self.state.lock().trunks.clone();
+        let mut trunks = trunks.iter().filter(|it| it.is_current.load(SeqCst)).peekable();
+        if trunks.peek().is_some()
+            && let Ok(frame) = frame::encode(frame::ONE_WAY, &Down::Root(staged.root_to_push()))
+            && frame.len() <= LARGEST_ROOT
+        {
+            trunks.for_each(|trunk| trunk.put_log(&frame));
+        }
     }
 
     /// Fails if the owner has come to this head by another way than a push, so that its relays lack it.

@@ -71,19 +71,22 @@ impl Remote {
             }
             Progress::Suspect(_) if call.link.is_broken() || call.has_response() => return None,
             Progress::Suspect(reason) => {
-                // If it goes on, it must not keep a turn for a writer that has left.
-                if call.via.as_ref().is_some_and(|it| it.asks_for_turn) {
-                    let steps = [transaction::Request::GiveUp, transaction::Request::End { blamed: None }];
-                    call.link.tell_all(
-                        steps.into_iter().map(|it| Request::Transaction(self.route.id, self.handle, it)),
-                    );
-                }
+                self.give_back_turn(call);
                 reason
             }
             Progress::Broken(reason) => reason,
         };
         self.leave_relay(call, Condition::Down);
         Some(Outcome::Lost(reason))
+    }
+
+    /// A relay that goes on must not keep a turn for a writer that has left.
+    fn give_back_turn(&self, call: &Call) {
+        if call.via.as_ref().is_some_and(|it| it.asks_for_turn) {
+            let steps = [transaction::Request::GiveUp, transaction::Request::End { blamed: None }];
+            call.link
+                .tell_all(steps.into_iter().map(|it| Request::Transaction(self.route.id, self.handle, it)));
+        }
     }
 
     /// Gives up on a relay sooner than on an owner, if another is at hand. Other writers may be waiting for this one's turn to end.
@@ -215,8 +218,10 @@ impl Remote {
                 self.course.reconsider();
                 Outcome::Lost(refusal.to_string())
             }
-            // Only the owner's own clients look into that.
-            (Err(refusal @ Refusal::Ailing(_)), _) => {
+            // It can't read its pages.
+            (Err(refusal @ Refusal::Ailing(_)), Some(Via { relay, .. })) => {
+                relay.note(Condition::Slow);
+                self.give_back_turn(call);
                 self.shuns_relays = true;
                 again(refusal)
             }

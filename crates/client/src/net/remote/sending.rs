@@ -54,10 +54,12 @@ impl Remote {
             self.network.follow_token_file();
         }
         self.is_for_reader = matches!(request, Request::Transaction(.., step) if is_for_reader(step));
-        let read = match request {
-            Request::Transaction(.., step) if is_read(step) && self.claim.is_none() => Some(*step),
+        let repeatable = match request {
+            Request::Transaction(.., step) if is_read(step) => Some(*step),
             _ => None,
         };
+        // A holder's read goes its own way first, where it is known as one.
+        let read = repeatable.filter(|_| self.claim.is_none());
         match request {
             Request::Transaction(.., transaction::Request::Resolve { .. }) => {}
             // A relay would only pass that on.
@@ -66,6 +68,9 @@ impl Remote {
             }
             _ if begins && self.claim.is_none() => self.course.reconsider(),
             _ => {}
+        }
+        if repeatable.is_none() {
+            self.course.follow_lock(self.handle);
         }
         if self.shuns_relays && (begins || read.is_none()) {
             self.course.turn_to_owner();
@@ -96,7 +101,7 @@ impl Remote {
         if self.has_met_outage || begins && self.route.outages[0].stuck().is_some() {
             ready!(self.await_turn(&way, deadline))?;
         }
-        let read = read.filter(|_| way.via.is_some()).map(|it| Box::new(it.clone()));
+        let read = repeatable.filter(|_| way.via.is_some()).map(|it| Box::new(it.clone()));
         let named = self.named(request).filter(|_| way.link.takes_names());
         let mut call = self.send_over(way, named.as_ref().unwrap_or(request))?;
         call.read = read;

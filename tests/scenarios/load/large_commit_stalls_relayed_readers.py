@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-"""With relays, each large commit stops all of a database's readers until the pack store has answered.
-
-If that takes half a second or more, the relays also depose the owner, which is well.
-
-Cause: a relay applies the owner's messages in order, and for a staged commit it first reads the layer from the pack store
-(server/src/relay/life.rs). The answers to its questions lie unread meanwhile, so it names the owner as a suspect.
+"""With relays, a large commit must not stop the database's readers until the pack store has answered, nor depose its owner.
 
 Control: the same, with no relays.
 """

@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-"""One relay that can't reach the pack store stops a database's writers, though its owner and its other relay are well.
-
-A holder of the lock that needs a page which this relay lacks waits there for 20 s, and gets an I/O error. So does the next.
-
-Cause: a read is not repeated at another relay if its connection has the lock (client/src/net/remote/sending.rs). It is given up
-only if the link is silent, but this relay answers probes. Nor does the failure mark the relay.
+"""One relay that can't reach the pack store must not stop a database's writers, while its owner is well.
 
 Control: with no relays, the same cut on a server that is not the owner.
 """

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-"""A transaction of 32 MB does not commit through relays if the owner's link takes 20 Mbit/s. Without relays it takes 14 s.
-
-Cause: a relay's questions wait behind a staged batch on the one trunk, so it counts its owner as silent, and refuses what comes
-with `Detached` (server/src/relay/uplink.rs). That turns the connection to the other relay. The owner keeps an upload by its
-link (server/src/owner/stage.rs), so the upload begins again, until the client gives up.
+"""A transaction of 32 MB must commit through relays though the owner's link takes only 20 Mbit/s.
 
 Control: the same link and transaction, with no relays.
 """

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-"""A server that no application can reach keeps all of its databases for as long as one of them has relays, even idle ones.
-
-Cause: a relay asks ten times a second, and the owner's answer notes a use of its lease (server/src/ownership/lease.rs). The
-lease covers all of the server's databases, so whoever looks into a client's complaint finds it in use. And a process hears of
-relays only in the owner's answers.
+"""A server that no application can reach must give its databases up, though one of them has idle relays.
 
 Control: the same cut, with no relays.
 """

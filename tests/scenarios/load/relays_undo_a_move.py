@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-"""`pagefold move` succeeds, and the database's own relays take it from the new server at once, with no fault.
-
-Cause: a relay dials the new owner as soon as the ownership record names it. That closes the trunk while it is still taking over
-(server/src/net/trunks.rs), and the relay names it as a suspect. The clients all wait at the relays, so the new owner's lease is
-unused, and it is asked to release the database.
+"""After `pagefold move`, the database's own relays must not take it from its new server.
 
 Control: the same load and moves, with no relays.
 """
