@@ -35,10 +35,6 @@ impl Bustle {
         if *count >= COMMITS {
             self.busy_until.insert(database, now + REMEMBERED_FOR);
         }
-        self.has(database)
-    }
-
-    pub fn has(&self, database: DatabaseId) -> bool {
         self.busy_until.contains_key(&database)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Whatever was ordered during one write goes in the next, across databases. When that starts depends on the
 //! most [`Urgency`] among them. Each write is guarded by the version before it, so one that overtakes another
-//! fails, and is made again in its turn. A [very busy](Bustle) database whose writers wait has two under way.
+//! fails, and is made again in its turn.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -33,16 +33,11 @@ const LONGEST_REST: Duration = Duration::from_millis(5);
 const PERIOD_FOR_A_DATABASE: Duration = Duration::from_millis(2);
 const LONGEST_PERIOD: Duration = Duration::from_millis(10);
 const MOST_IN_FLIGHT: usize = 3;
-/// A very busy database's second write starts half way through a usual one, but no sooner than this.
-const SHORTEST_LEAD: Duration = Duration::from_millis(5);
-/// A write that overtakes another costs three. After a failure the log does without second writes for so long.
-const WARY_FOR: Duration = Duration::from_secs(1);
 /// Sending more acknowledgements than this takes longer than waking another thread to do it.
 const FEW: usize = 2;
 /// And sending so many takes longer than waking each one's reactor.
 const MANY: usize = 12;
 
-static ONE_WRITE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_ONE_WRITE").is_some());
 static NO_PRESSING: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_NO_PRESSING").is_some());
 
 /// How soon a commit should be written.
@@ -129,21 +124,15 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
     // What each of those carries.
     let mut carried = VecDeque::<Vec<Batch>>::new();
     let (mut ready, mut urgency, mut pace) = (VecDeque::new(), Urgency::Low, Pace::default());
-    let (mut bustle, mut stride) = (Bustle::default(), Stride::default());
+    let mut bustle = Bustle::default();
     loop {
-        let mut durable = None;
-        let resume = match flights.len() {
-            0 => pace.resume_at(&ready),
-            1 if urgency == Urgency::Usual && !has_failed.load(Relaxed) => stride.second_at(&ready, &bustle),
-            _ => None,
-        };
+        let (mut durable, resume) = (None, pace.resume_at(&ready).filter(|_| flights.is_empty()));
         let is_idle = flights.is_empty() && ready.is_empty();
         tokio::select! {
             biased;
-            Some((outcome, took)) = flights.next() => {
+            Some(outcome) = flights.next() => {
                 let batches = carried.pop_front().expect("each write has its batches");
                 pace.ended(batches.len());
-                stride.ended(took, is_whole(&outcome));
                 if is_whole(&outcome) {
                     durable = Some(batches);
                 } else {
@@ -164,12 +153,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
             Urgency::Low => {
                 flights.is_empty() && pace.resume_at(&ready).is_none_or(|at| at <= Instant::now())
             }
-            Urgency::Usual => {
-                flights.is_empty()
-                    || flights.len() == 1
-                        && !has_failed.load(Relaxed)
-                        && stride.second_at(&ready, &bustle).is_some_and(|at| at <= Instant::now())
-            }
+            Urgency::Usual => flights.is_empty(),
             Urgency::High => flights.len() < MOST_IN_FLIGHT && !has_failed.load(Relaxed),
         };
         let mut has_launched = false;
@@ -181,14 +165,13 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
                 let (writes, began) = (writes_of(&batches), Instant::now());
                 let is_busy = |it: &&Batch| bustle.note(it.owner.ownership().listing.id, it.commits(), began);
                 let is_pressing = batches.iter().filter(is_busy).count() > 0 && !*NO_PRESSING;
-                stride.last_began = Some(began);
                 carried.push_back(batches);
                 has_launched = true;
                 flights.push_back(
                     launch(async move {
                         let outcome = pressing_if(is_pressing, send(store, writes)).await;
                         has_failed.fetch_or(!is_whole(&outcome), Relaxed);
-                        (outcome, began.elapsed())
+                        outcome
                     })
                     .await,
                 );
@@ -242,32 +225,6 @@ impl Pace {
     fn resume_at(&self, ready: &VecDeque<Arc<Owner>>) -> Option<Instant> {
         let (_, last) = self.last?;
         self.rests_until.filter(|_| ready.iter().any(|owner| owner.ownership().listing.id != last))
-    }
-}
-
-/// When a very busy database's next write may start beside the one under way. That halves its commits' wait for the write before.
-#[derive(Default)]
-struct Stride {
-    last_began: Option<Instant>,
-    /// How long a write has lately taken.
-    usual: Duration,
-    wary_until: Option<Instant>,
-}
-
-impl Stride {
-    fn ended(&mut self, took: Duration, is_whole: bool) {
-        if is_whole {
-            self.usual = (self.usual * 7 + took.min(8 * self.usual + SHORTEST_LEAD)) / 8;
-        } else {
-            self.wary_until = Some(Instant::now() + WARY_FOR);
-        }
-    }
-
-    fn second_at(&self, ready: &VecDeque<Arc<Owner>>, bustle: &Bustle) -> Option<Instant> {
-        let at = self.last_began? + SHORTEST_LEAD.max(self.usual / 2);
-        let is_worth_it =
-            self.usual > SHORTEST_LEAD && ready.iter().any(|it| bustle.has(it.ownership().listing.id));
-        (is_worth_it && !*ONE_WRITE).then(|| self.wary_until.map_or(at, |until| until.max(at)))
     }
 }
 

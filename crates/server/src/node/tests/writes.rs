@@ -101,36 +101,6 @@ async fn a_write_that_overtakes_another_does_not_make_all_later_ones_fail() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_very_busy_database_has_two_writes_under_way_and_loses_nothing_if_they_swap() {
-    const COMMITS: usize = 600;
-    let (store, stores) = (Arc::<Counted>::default(), Stores::new());
-    let node = unannounced(&stores, "a", vec![store.clone()]);
-    node.announce().await.unwrap();
-    let mut client = Client::connect(&node, Arc::default());
-    let database = client.create("shop").await;
-    let mut count_writes = async |slow: Option<usize>| {
-        let delay = |write| Duration::from_millis(if slow == Some(write) { 60 } else { 20 });
-        *store.delays.lock() = (0..COMMITS).rev().map(delay).collect();
-        store.writes.store(0, Relaxed);
-        for _ in 0..COMMITS {
-            let mut commit = resize(1, 1);
-            (commit.footprint.reshapes, commit.footprint.exact) = (false, false);
-            client.send(Request::Transaction(database, Handle(0), Step::Commit(commit)));
-            sleep(Duration::from_millis(1)).await;
-        }
-        for _ in 0..COMMITS {
-            client.assert_saved().await;
-        }
-        store.writes.load(Relaxed)
-    };
-    count_writes(None).await;
-    let writes = count_writes(None).await;
-    assert!((50..70).contains(&writes), "{writes} writes, and one at a time would be 30");
-    count_writes(Some(5)).await;
-    assert!(matches!(store.failed.load(Relaxed), 1..=2), "{:?} have failed", store.failed);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_lock_can_be_reclaimed_from_the_next_owner_until_its_commit_is_durable() {
     let (store, stores) = (Arc::<Counted>::default(), Stores::new());
     let node = unannounced(&stores, "a", vec![store.clone()]);
