@@ -184,6 +184,7 @@ impl Service for Member {
             leadership::keep_group_whole(node, self),
             snapshots::keep_log_short(node),
             turnover::keep_log_young(node),
+            steal::trial(node),
             steal::keep_lead_on_a_quick_machine(node),
             slow_disk::keep_lead_on_a_quick_disk(node)
         )

@@ -45,6 +45,10 @@ impl Line {
         Self { arrivals, timetable }
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.timetable.lock().is_busy()
+    }
+
     /// Sends a request once at most, and not at all if this is dropped while it waits.
     pub async fn call(&self, request: TxnRequest, connection: u64, haste: Haste) -> Outcome {
         let wish = self.timetable.lock().wish(haste, Instant::now());

@@ -179,7 +179,15 @@ impl Shared {
             return Err(decline("its member is of another group"));
         }
         let haste = Haste::numbered(number(HASTE));
+        let haste = if is_read(&request) && crate::tried("lazy") { Haste::Unhurried } else { haste };
         let (line, heeded) = match is_read(&request) {
+            true if haste != Haste::Unhurried
+                && crate::tried("ride")
+                && member.writes.is_busy()
+                && request.success.iter().flat_map(|it| &it.range).all(|it| it.range_end.is_empty()) =>
+            {
+                (&member.writes, Haste::Unhurried)
+            }
             true => (&member.reads, Haste::Unhurried),
             false => (&member.writes, Haste::Pressing),
         };

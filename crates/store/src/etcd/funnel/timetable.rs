@@ -73,6 +73,10 @@ impl Timetable {
         Wish { due, is_pressing: haste == Haste::Pressing }
     }
 
+    pub fn is_busy(&self) -> bool {
+        Instant::now() < self.free + Duration::from_millis(10)
+    }
+
     /// When a request starts a call, as things stand.
     pub fn start_for(&self, wish: Wish) -> Instant {
         wish.due.max(if wish.is_pressing { self.free_for_pressing } else { self.free })
@@ -82,7 +86,14 @@ impl Timetable {
     pub fn began(&mut self, due: usize, usual: Duration, now: Instant) {
         let wait = match self.overlap {
             Overlap::None => LONGEST_WAIT,
-            Overlap::Half => (usual / 2).clamp(SHORTEST_WAIT, LONGEST_WAIT),
+            Overlap::Half if crate::tried("apart") => (usual * 2).clamp(SHORTEST_WAIT, LONGEST_WAIT),
+            Overlap::Half => {
+                if crate::tried("three") {
+                    (usual / 3).clamp(SHORTEST_WAIT * 3 / 4, LONGEST_WAIT)
+                } else {
+                    (usual / 2).clamp(SHORTEST_WAIT, LONGEST_WAIT)
+                }
+            }
         };
         // One that was early has taken the place of the next.
         self.free_for_pressing = self.free.max(now + SHORTEST_GAP);
