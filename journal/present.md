@@ -82,3 +82,11 @@ and cut files, `restore`, `fork`, `gc` and purges. After each it read the head a
 
 - Filling is slow on a machine that has no time to spare, which is when it is needed. With a load of over 100 and an owner that had fallen behind, 11 GB filled at under 4 MB a second. Only reads give a database a file, so a standby that has served none takes over without one.
 - A disk that must really seek was not measured. On this one every read went to a thread of its own, since `tmpfs` refuses reads that must not wait.
+
+## Writing only what is earned
+
+In a cell of real machines the busiest database had 200 MB and a cache of 1 GiB. It had a file all the same, on its owner and on each of twelve relays, since other databases had once filled their caches.
+Each of those servers wrote every page that changed, for 1,400 commits a second, and read from its file between 0 and 30 pages a second.
+
+Now each page that memory lacks earns 16 writes, which is about what a read of the packs costs. A keeper that has earned too few strikes the changed pages out instead, and fills nothing in. Those that are missed later come back by themselves.
+To give such a file up would have lost its cold pages, which are the ones that are read, and 64 misses would have started another.

@@ -5,7 +5,7 @@ use std::io;
 use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -41,8 +41,8 @@ pub(super) struct PresentFile {
     pub table: RwLock<Table>,
     /// The pages that readers have had to build, until the keeper comes by.
     arrivals: Mutex<Vec<Arrival>>,
-    /// Whether it has been read since the keeper last looked.
-    pub is_used: AtomicBool,
+    /// How many pages have been asked of it since the keeper last looked.
+    pub asked: AtomicU64,
     /// Whether it has been taken away. It is held to write, so that nothing is written after that.
     is_void: Mutex<bool>,
     readers: Arc<Readers>,
@@ -147,8 +147,8 @@ impl PresentFile {
     pub fn new(file: File, through: Commit, readers: Arc<Readers>) -> Self {
         let page_size = through.shape.page_size.bytes();
         let table = Table { through, generation: None, entries: Vec::new(), count: 0, page_count: 0 }.into();
-        let (arrivals, is_used, is_void) = Default::default();
-        Self { file, page_size, table, arrivals, is_used, is_void, readers }
+        let (arrivals, asked, is_void) = Default::default();
+        Self { file, page_size, table, arrivals, asked, is_void, readers }
     }
 
     /// The bytes of the pages that it has, and of those for which it has room.

@@ -10,7 +10,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 
 use super::file::PresentFile;
-use super::{Presents, read_from};
+use super::{FEWEST_MISSES, Presents, read_from};
 use crate::cache::CacheGeneration;
 use crate::offload::offload;
 use crate::read::BATCH_BYTES;
@@ -25,6 +25,10 @@ const LONGEST_IDLE: Duration = Duration::from_secs(3600);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 /// A miss costs about as much as to fill in 16 pages. All are filled in once the misses have cost a quarter of that.
 const PAGES_FOR_A_MISS: u64 = 64;
+/// So each page that memory lacks earns the file so many writes of changed pages. Beyond that they are only struck out.
+const WRITES_FOR_A_READ: u64 = 16;
+static TRY_WRITE_ALL_PRESENT: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var_os("TRY_WRITE_ALL_PRESENT").is_some());
 /// Filling leaves requests less to do, so it rests for only a quarter as long as other work.
 const URGENCY: f64 = 0.75;
 
@@ -32,6 +36,10 @@ pub(super) struct Keeper {
     presents: Arc<Presents>,
     file: Arc<PresentFile>,
     used: Instant,
+    /// How many changed pages it may still write.
+    earned: u64,
+    /// Whether it has had to strike any out in its last move. It would be no use to fill those in again.
+    is_sparing: bool,
     /// The next page to fill in and the leave to do so, while that is under way.
     filling: Option<(u32, OwnedSemaphorePermit)>,
 }
@@ -57,7 +65,14 @@ impl Keeper {
         let (homes, shelf) = (manifest.lenders.iter().copied().chain([id]).collect(), presents.clone());
         drop(manifest);
         let Some(file) = on_disk(move || shelf.open(id, homes, head)).await? else { return Ok(()) };
-        let mut keeper = Self { presents, file, used: Instant::now(), filling: None };
+        let mut keeper = Self {
+            presents,
+            file,
+            used: Instant::now(),
+            earned: FEWEST_MISSES * WRITES_FOR_A_READ,
+            is_sparing: false,
+            filling: None,
+        };
         let outcome = keeper.step_while_open(home).await;
         offload(move || drop(keeper)).await?;
         outcome
@@ -76,8 +91,9 @@ impl Keeper {
     }
 
     async fn step(&mut self, versions: &Versions) -> Result<(), Error> {
-        if self.file.is_used.swap(false, Relaxed) {
-            self.used = Instant::now();
+        if let asked @ 1.. = self.file.asked.swap(0, Relaxed) {
+            let most = versions.head().shape.page_count.into();
+            (self.used, self.earned) = (Instant::now(), (self.earned + asked * WRITES_FOR_A_READ).min(most));
         }
         if self.file.is_void() || self.used.elapsed() > LONGEST_IDLE {
             return Err(Error::Unavailable("it has been purged, or is no longer read".into()));
@@ -136,6 +152,12 @@ impl Keeper {
             on_disk(move || file.clear()).await?;
             changed.clear();
         }
+        self.is_sparing = changed.len() > self.earned && !*TRY_WRITE_ALL_PRESENT;
+        self.earned = self.earned.saturating_sub(changed.len());
+        if self.is_sparing {
+            let (file, stale) = (self.file.clone(), std::mem::take(&mut changed));
+            offload(move || file.remove(&stale)).await?;
+        }
         let mut pages = changed.iter().map(PageNo).peekable();
         while pages.peek().is_some() {
             let batch = Vec::from_iter(pages.by_ref().take(BATCH_BYTES / head.shape.page_size.bytes()));
@@ -184,8 +206,8 @@ impl Keeper {
             let table = self.file.table.read();
             (table.through, table.has_room_for_all().then(|| table.slots()))
         };
-        // Only the readers know which part of a larger database is worth the room.
-        let Some(limit) = limit else {
+        // Only the readers know which part of a database is worth having, if not all of it is.
+        let Some(limit) = limit.filter(|_| !self.is_sparing) else {
             self.filling = None;
             return Ok(());
         };

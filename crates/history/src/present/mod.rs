@@ -53,7 +53,7 @@ impl Present {
     /// Those of some pages that the file can give as of a version, in the same order.
     pub async fn read(versions: &Versions, pages: &[PageNo], version: Version) -> Vec<(PageNo, Built)> {
         let Some(file) = versions.present.file.load_full() else { return Vec::new() };
-        file.is_used.store(true, Relaxed);
+        file.asked.fetch_add(pages.len() as u64, Relaxed);
         read_from(&file, versions, pages, version).await
     }
 

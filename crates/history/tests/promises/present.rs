@@ -136,6 +136,24 @@ async fn a_file_with_room_for_only_some_pages_has_those_that_are_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_that_is_not_read_stops_being_written_until_it_is_read_again() {
+    let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
+    let server = server_with_memory(&mut world, folder.path(), 64 << 10);
+    let (mut db, server) = aged_on(&mut world, server).await;
+    let held = || server.presents().unwrap().bytes() / 512;
+    assert_eq!(held(), u64::from(PAGES));
+    for _ in 0..200 {
+        db.edit(1..=20).await;
+        sleep(Duration::from_millis(300)).await;
+    }
+    assert_eq!(held(), u64::from(PAGES) - 20);
+    read_each(&world, &db, db.history.versions()).await;
+    db.edit(1..=20).await;
+    sleep(A_WHILE).await;
+    assert_eq!(held(), u64::from(PAGES));
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_file_has_a_name_and_those_of_an_earlier_release_are_deleted() {
     let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
     fs::create_dir(folder.path().join("present")).unwrap();
