@@ -15,7 +15,6 @@ mod exclusive_budget;
 mod frequency;
 mod ids;
 mod intake;
-mod kept_places;
 mod large_writers;
 mod lock_table;
 mod page_locks;
@@ -141,6 +140,8 @@ pub struct Scheduler {
     usual_wait: Duration,
     /// How long a writer takes from an answer to its next request.
     usual_silence: Duration,
+    /// The same for each link, while there are many writers.
+    paces: HashMap<u64, Duration>,
     is_always_contended: bool,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
     at_log: Vec<WriterId>,
@@ -267,7 +268,9 @@ impl Scheduler {
             .entry(id)
             .and_modify(|it| it.has_locked_reads = self.locks.trees_of(id).next().is_some());
         if let Some(State::Running { heard }) = self.state_of(id) {
-            let silence = now.saturating_duration_since(heard).min(self.lease);
+            let silence = now.saturating_duration_since(heard);
+            self.note_pace(id.link, silence);
+            let silence = silence.min(self.lease);
             self.usual_silence = (self.usual_silence * (SILENCE_MEMORY - 1) + silence) / SILENCE_MEMORY;
         }
     }
@@ -401,6 +404,7 @@ impl Scheduler {
     /// A process has gone.
     pub fn forget_link(&mut self, link: u64) {
         self.contention.forget(link);
+        self.paces.remove(&link);
     }
 
     /// The writers that came over one link.
@@ -420,14 +424,18 @@ impl Scheduler {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         let items = self.writers.capacity() + self.concurrency_limits.len() + self.allocations.table_count();
-        items * ITEM_BYTES + self.trees.bytes() + self.locks.bytes() + self.protected.bytes()
+        items * ITEM_BYTES
+            + self.paces.capacity() * size_of::<(u64, Duration)>()
+            + self.trees.bytes()
+            + self.locks.bytes()
+            + self.protected.bytes()
     }
 
     /// Gives back most of that memory, unless somebody is writing.
     pub fn shed(&mut self) {
         if self.is_idle() {
             (self.writers, self.ready, self.locks, self.at_log) = Default::default();
-            (self.concurrency_limits, self.allocations) = Default::default();
+            (self.concurrency_limits, self.allocations, self.paces) = Default::default();
             self.trees.shrink();
         }
     }

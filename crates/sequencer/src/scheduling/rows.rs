@@ -62,6 +62,9 @@ impl Scheduler {
             let rival = others.find(|(other, _)| self.allocations.share_a_line(id, *other));
             let root = rival.and_then(|(_, lock)| lock.tree()).or(ordered).unwrap_or(first);
             self.trees.locked_in_line(root, rival.is_some());
+            if rival.is_some() || ordered.is_some() {
+                self.allocations.note_upset(id);
+            }
         }
         // The rivals of one who holds something may be waiting for that, and so would never go first.
         let may_be_passed =

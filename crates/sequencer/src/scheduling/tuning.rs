@@ -170,12 +170,17 @@ pub mod ids {
     pub const LARGEST_USUAL_BLOCK: u32 = 64;
 }
 
-/// Places in a line of ids for those whom others wait for. journal/kept-places.md says where the values come from.
-pub mod kept_places {
-    /// None are kept unless so many wait for rows, and hold nothing.
-    pub const FEWEST_WAITERS: usize = 8;
-    /// Nor in a line that is shorter than this, where there are few to wait for and few to fill them.
+/// Vacancies that are left on purpose in a line of ids. journal/spacing-of-ids.md says where the values come from.
+pub mod spacing {
+    use super::{Duration, Threshold};
+
+    /// A line with fewer holders has none. There are few to wait for, and few to fill them.
     pub const SHORTEST_LINE: usize = 8;
+    /// Nor has one with upsets this often, for each commit.
+    pub const UPSETS: Threshold = Threshold { once_in: 128, memory: 2048 };
+
+    /// No place is kept unless so many wait for rows, and hold nothing.
+    pub const FEWEST_WAITERS: usize = 8;
     /// A writer is awaited if so many wait for its rows.
     pub const RIVALS: usize = 3;
     /// So many places are kept for each awaited writer that has come. The surplus lets them age before they are taken.
@@ -185,6 +190,23 @@ pub mod kept_places {
     pub const HOLDERS_FOR_EACH_WAITER: f32 = 1.5;
     /// Or for this many times as long as writers are usually silent.
     pub const USUAL_SILENCES: u32 = 8;
+
+    /// A process's pace is the mean of about so many of its silences.
+    pub const PACE_MEMORY: u32 = 16;
+    /// It is slow if that is this many times the line's usual one, and longer by `LEAST_LAG`.
+    pub const SLOW: f32 = 1.5;
+    pub const LEAST_LAG: Duration = Duration::from_millis(5);
+    /// Each newcomer moves the usual one by this fraction of itself.
+    pub const MEDIAN_STEPS: u32 = 128;
+    /// A lead lasts this many times the difference, since the slowest of a process's steps count.
+    pub const LAGS: u32 = 6;
+    pub const LONGEST_LEAD: Duration = Duration::from_millis(300);
+    pub const MOST_LEAD: usize = 512;
+    /// It is turned into places by the mean of about so many gaps between newcomers. One long pause ends all leads for a while.
+    pub const GAP_MEMORY: u32 = 128;
+    pub const LONGEST_GAP: Duration = Duration::from_secs(10);
+    /// Slow writers too take a vacancy that has waited for so many of those.
+    pub const GAPS_UNTIL_OVERDUE: u32 = 8;
 }
 
 /// Having the database to oneself.

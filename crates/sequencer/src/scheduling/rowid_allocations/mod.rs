@@ -14,8 +14,9 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
+use pagefold_protocol::rows::{AllocationKind, Counter, IdRequest, MOST_COUNTERS};
 
+pub use self::line::Stance;
 use self::line::{Line, News, VacancySet};
 use super::WriterId;
 use super::frequency::Frequency;
@@ -60,17 +61,6 @@ pub enum Obstacle {
     ReleasedAllocation,
     /// For an earlier id to be durable.
     Log,
-}
-
-/// What a writer does about the places that are kept in a line.
-#[derive(Clone, Copy)]
-pub enum Stance {
-    /// It takes one as it would any vacancy.
-    Plain,
-    /// It takes the first, and has more be kept.
-    Awaited,
-    /// It passes over those with fewer than `by` places behind them. One that it leaves is kept `until` then at the latest.
-    Deferring { by: usize, until: Instant },
 }
 
 /// Whose turn it is to take an allocation.
@@ -147,11 +137,11 @@ impl RowidAllocations {
     }
 
     /// Whether a writer would be given an allocation that others are waiting to see taken.
-    pub fn would_fill_vacancy(&self, writer: WriterId, request: &IdRequest, stance: Stance) -> bool {
+    pub fn would_fill_vacancy(&self, writer: WriterId, request: &IdRequest, stance: &Stance) -> bool {
         self.vacancy_for(writer, request, stance).is_some()
     }
 
-    fn vacancy_for(&self, writer: WriterId, request: &IdRequest, stance: Stance) -> Option<usize> {
+    fn vacancy_for(&self, writer: WriterId, request: &IdRequest, stance: &Stance) -> Option<usize> {
         let line = self.lines.get(&request.counter.table)?;
         let own_set = self.writers.get(&writer).and_then(|it| it.set);
         line.vacancy_for(writer, request, own_set, stance, |other| self.is_ahead(other, writer))
@@ -219,7 +209,7 @@ impl RowidAllocations {
         &mut self,
         writer: WriterId,
         request: &IdRequest,
-        stance: Stance,
+        stance: &Stance,
         max_rowid: i64,
         saved: Version,
     ) -> Result<Option<(i64, Option<u32>)>, Obstacle> {
@@ -232,13 +222,16 @@ impl RowidAllocations {
             return Ok(None);
         }
         self.settle(table, max_rowid);
-        let vacancy = self.vacancy_for(writer, request, stance);
         let line = self.lines.entry(table).or_insert_with(|| Line::new(request.counter.clone(), saved));
         // The line may have been started by a statement that was planned before a change of the schema.
         line.counter.clone_from(&request.counter);
+        if request.kind == AllocationKind::InOrder && !self.writers.contains_key(&writer) {
+            line.space_out(writer, request, stance);
+        }
+        let vacancy = self.vacancy_for(writer, request, stance);
+        let line = self.lines.get_mut(&table).expect("it has just been looked up");
         let held = line.place_of(writer);
         let taken_set = vacancy.filter(|_| held.is_none()).and_then(|place| line.set_at(place));
-        line.keep_place(writer, request, stance, vacancy.is_none());
         let Some(place) = held.or_else(|| line.join(writer, request, vacancy, max_rowid, &mut self.news))
         else {
             return Ok(None);
@@ -289,6 +282,9 @@ impl RowidAllocations {
         for (table, max_rowid) in max_rowids {
             self.lines.entry(*table).and_modify(|line| line.note_commit(writer, *max_rowid, &is_held_up));
         }
+        if max_rowids.len() > 1 {
+            self.note_upset(writer);
+        }
         if max_rowids.iter().any(|(table, _)| self.is_one_at_a_time(*table)) {
             for (table, _) in max_rowids {
                 let line = self.lines.get_mut(table).filter(|line| !line.is_one_at_a_time());
@@ -298,6 +294,13 @@ impl RowidAllocations {
         if max_rowids.iter().any(|(table, _)| self.entangled.iter().any(|(other, _)| other == table)) {
             self.entangled.iter_mut().for_each(|(_, deadlocks)| deadlocks.note_occasion());
             self.entangled.retain(|(_, deadlocks)| !deadlocks.is_forgotten());
+        }
+    }
+
+    /// A holder has done something that depends on the order of its lines.
+    pub fn note_upset(&mut self, writer: WriterId) {
+        for table in self.writers.get(&writer).into_iter().flat_map(|it| &it.tables) {
+            self.lines.entry(*table).and_modify(|line| line.spacing.note_upset());
         }
     }
 

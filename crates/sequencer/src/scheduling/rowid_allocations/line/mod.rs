@@ -4,7 +4,9 @@
 //! *vacancy*, until somebody takes it. An *ordered* one is right as long as no higher id is committed first, so it needs no
 //! vacancies. No exact allocation can count on an ordered one, and so all that have been told their ids come first.
 //!
-//! Some vacancies are left on purpose. These *kept places* are for the writers whom others wait for.
+//! Some vacancies are left on purpose. [`spacing`] says for whom.
+
+mod spacing;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -12,12 +14,13 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{AllocationKind, Counter, IdRequest};
 
+use self::spacing::Spacing;
+pub use self::spacing::Stance;
+use super::Obstacle;
 use super::counts::Counts;
 use super::window::Window;
-use super::{Obstacle, Stance};
 use crate::WriterId;
 use crate::scheduling::tuning::ids::{CASUALTY_GROWTH, CROWD, HELD_UP_HOLDERS};
-use crate::scheduling::tuning::kept_places::{MOST_PLACES_DUE, PLACES_FOR_EACH, SHORTEST_LINE};
 
 /// What changes of the lines mean for their writers.
 #[derive(Default)]
@@ -41,8 +44,7 @@ pub struct Line {
     window: Window,
     /// A bit for each of the latest holders, which is set if it had no limit. The last one's is the lowest.
     unlimited: u8,
-    /// How many places are yet to be kept.
-    places_due: f32,
+    pub spacing: Spacing,
 }
 
 struct Slot {
@@ -72,8 +74,13 @@ pub struct VacancySet {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Holder {
     Writer(WriterId),
+    /// For an awaited writer.
     KeptUntil(Instant),
-    Vacant { since: Instant, left_by: Option<WriterId> },
+    /// One that was left on purpose has nobody to blame, and its time starts once it should have been taken.
+    Vacant {
+        since: Instant,
+        left_by: Option<WriterId>,
+    },
 }
 
 /// Who stands where.
@@ -89,7 +96,7 @@ impl Line {
             counts,
             window,
             unlimited: u8::MAX << 1,
-            places_due: 0.0,
+            spacing: Spacing::default(),
         }
     }
 
@@ -174,49 +181,22 @@ impl Line {
         writer: WriterId,
         request: &IdRequest,
         own_set: Option<u64>,
-        stance: Stance,
+        stance: &Stance,
         must_follow: impl Fn(WriterId) -> bool,
     ) -> Option<usize> {
         let count =
             self.counts.to_grant(writer, request).filter(|_| request.kind == AllocationKind::InOrder)?;
-        let fits = |slot: &Slot| slot.writer().is_none() && slot.count == Some(count);
         let own = self
             .slots
             .iter()
-            .position(|it| fits(it) && it.set.is_some_and(|set| Some(set.number) == own_set));
-        let place = own
-            .or_else(|| self.slots.iter().position(|it| fits(it) && it.set.is_none_or(|set| set.is_open)))?;
-        if let (Holder::KeptUntil(_), Stance::Deferring { by, .. }) = (self.slots[place].holder, stance)
-            && self.len() - place <= by
-        {
-            return None;
-        }
+            .position(|it| it.has_room_for(count) && it.set.is_some_and(|set| Some(set.number) == own_set));
+        let place = own.or_else(|| self.place_to_take(count, stance))?;
         (!self.slots.range(place..).filter_map(Slot::writer).any(must_follow)).then_some(place)
     }
 }
 
 /// Coming and going.
 impl Line {
-    /// Keeps places at the rate at which they are wanted, each just before a newcomer who defers.
-    pub fn keep_place(&mut self, writer: WriterId, request: &IdRequest, stance: Stance, is_at_end: bool) {
-        match stance {
-            Stance::Awaited => self.places_due = MOST_PLACES_DUE.min(self.places_due + PLACES_FOR_EACH),
-            Stance::Deferring { until, .. }
-                if is_at_end && self.places_due >= 1.0 && self.len() >= SHORTEST_LINE =>
-            {
-                let last = self.slots.back().filter(|last| last.counts_on_others());
-                let max_rowid = last.and_then(Slot::last_id);
-                let count = self.counts.to_grant(writer, request);
-                if max_rowid.is_some() && count.is_some() {
-                    self.places_due -= 1.0;
-                    self.slots
-                        .push_back(Slot { count, ..Slot::new(Holder::KeptUntil(until), true, max_rowid) });
-                }
-            }
-            Stance::Deferring { .. } | Stance::Plain => {}
-        }
-    }
-
     /// Gives a writer a vacancy, or else a place at the end.
     pub fn join(
         &mut self,
@@ -289,6 +269,10 @@ impl Line {
         let slot = &self.slots[place];
         let used = slot.max_rowid.and_then(|own| u32::try_from(max_rowid.checked_sub(own)?).ok());
         self.counts.note_use(writer, slot.foretold.filter(|_| slot.is_exact), used.unwrap_or(0));
+        self.spacing.note_commit();
+        if self.counts.has_just_varied() {
+            self.spacing.note_upset();
+        }
         let next = self.slots.range(place + 1..).filter_map(Slot::writer).take(HELD_UP_HOLDERS);
         let is_too_long = next.filter(|other| is_held_up(*other)).count() == HELD_UP_HOLDERS;
         self.window.note_commit(self.slots.len(), is_too_long);
@@ -341,15 +325,10 @@ impl Line {
         }
     }
 
-    /// Lets anybody take the places that have been kept for long enough. Gives up on the last of those who stand behind a vacancy that nobody takes. They lose, and one of them takes it
+    /// Gives up on the last of those who stand behind a vacancy that nobody takes. They lose, and one of them takes it
     /// next time.
     pub fn tick(&mut self, timeout: Duration, now: Instant, news: &mut News) {
-        for slot in
-            self.slots.iter_mut().filter(|it| matches!(it.holder, Holder::KeptUntil(end) if end <= now))
-        {
-            slot.holder = Holder::Vacant { since: now, left_by: None };
-            news.nudged.append(&mut self.watchers);
-        }
+        self.give_up_kept_places(now, news);
         let Some(Slot { holder: Holder::Vacant { since, left_by }, .. }) = self.slots.front_mut() else {
             return;
         };
@@ -390,6 +369,7 @@ impl Line {
         for writer in self.slots.drain(places).filter_map(|slot| slot.writer()) {
             news.dropped.push((writer, self.counter.table));
             self.window.note_drop();
+            self.spacing.note_upset();
         }
     }
 
@@ -403,6 +383,10 @@ impl Line {
 impl Slot {
     fn new(holder: Holder, is_exact: bool, max_rowid: Option<i64>) -> Self {
         Self { holder, is_exact, max_rowid, count: None, foretold: None, set: None, was_given_back: false }
+    }
+
+    fn has_room_for(&self, count: u32) -> bool {
+        self.writer().is_none() && self.count == Some(count)
     }
 
     fn last_id(&self) -> Option<i64> {
