@@ -6,6 +6,8 @@
 
 **Cause.** The package sets `writers=one` for the process, so that such a transaction takes the lock as it writes. A URI's own `writers=many` overrides that.
 
-**Still open.** No fix has been tried. It belongs in the extension, which would let the package's choice hold over a URI's, since `node:sqlite` can open a URI without the package seeing it.
+**Fix.** In the extension, the package's choice now holds over a URI's. `node:sqlite` can open a URI without the package seeing it.
 
-**Test.** `tests/known-bugs/packages/node_uri_with_many_writers_loses_joined_write.py`.
+**Test.** `packages/node_uri_with_many_writers_loses_joined_write`.
+
+**Cost.** A Node program that asked for many writers only in a URI takes the lock to write, until it gives `writers: "many"` to `load`.

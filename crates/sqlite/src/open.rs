@@ -60,8 +60,8 @@ pub fn database(
         let staleness = staleness(parameters)?;
         let from_environment = || env::var("PAGEFOLD_WRITERS").ok().filter(|text| !text.is_empty());
         let unnamed = from_environment().map_or(Ok(usual), |text| text.parse());
-        let unnamed = unnamed.map(|it| if crate::locking::has_one_writer() { Writers::One } else { it });
         let writers = parameters.text(c"writers").map_or(unnamed, |text| text.parse())?;
+        let writers = if crate::locking::has_one_writer() { Writers::One } else { writers };
         let mut connection = Connection::open_lazily(Client::shared(settings)?, target)?;
         connection.accept_staleness(staleness);
         connection.set_writers(writers);

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-"""In Node, a write that joins another request's transaction is confirmed and then lost, if the database's URI has `writers=many`.
-
-Cause: the package keeps such a transaction from losing by the process's `writers=one`, which a URI overrides.
+"""In Node, a write that joins another request's transaction is not lost once it is confirmed, though the URI has `writers=many`.
 
 Control: the URI has no `writers`.
 """
