@@ -63,6 +63,11 @@ class Levels {
    * @type {WeakMap<object, Promise<unknown>>}
    */
   lines = new WeakMap();
+  /**
+   * The data source's BEGIN outside `retry`, which is bound to fail, until the code that has sent it returns or awaits.
+   * @type {Promise<unknown> | undefined}
+   */
+  refusedBegin;
   /** A statement has been admitted, and has yet to run. */
   #isTaken = false;
   #lastRan = 0;
@@ -80,6 +85,15 @@ class Levels {
     const end = () => this.lines.get(request) === line && this.lines.delete(request);
     this.lines.set(request, line);
     line.then(end, end);
+  }
+
+  /**
+   * Has all that the running code goes on to send fail with that BEGIN, since it would be saved by itself.
+   * @param {Promise<unknown>} begin
+   */
+  refuseBehind(begin) {
+    this.refusedBegin ??= begin;
+    queueMicrotask(() => (this.refusedBegin = undefined));
   }
 
   /**

@@ -1,6 +1,6 @@
 // Finds TypeORM, and has it give each caller a query runner of its own on connections to Pagefold.
 
-const { currentScope, homeOf } = require("./callers");
+const { currentScope, homeOf, joining } = require("./callers");
 const { Levels } = require("./nesting");
 const { currentRequest } = require("./requests");
 const { MAY_BEGIN, runnerOfOneCaller } = require("./runner");
@@ -46,8 +46,9 @@ function followBegins(sources) {
   const plain = sources.query;
   sources.query = function (/** @type {[string, unknown?, unknown?]} */ ...args) {
     const [sent, levels, request] = [plain.apply(this, args), connections.get(this.driver.databaseConnection), currentRequest()];
-    if (!levels || !request || args[2] || !MAY_BEGIN.test(args[0])) return sent;
-    levels.extendLine(request, sent);
+    if (!levels || args[2] || !MAY_BEGIN.test(args[0]) || (!request && joining.has(this))) return sent;
+    if (request) levels.extendLine(request, sent);
+    else levels.refuseBehind(sent);
     // A failure that the program ignores is still reported as unhandled.
     return sent.finally(() => {});
   };
@@ -65,7 +66,9 @@ function adopt(drivers) {
     if (!levels) return shared;
     levels.source = this.dataSource ?? this.connection;
     Runner ??= runnerOfOneCaller(shared.constructor);
-    return new Runner(shared, levels);
+    const runner = new Runner(shared, levels);
+    if (levels.refusedBegin) levels.lines.set(runner, levels.refusedBegin);
+    return runner;
   };
   drivers.afterConnect = function () {
     const managers = Object.getPrototypeOf((this.dataSource ?? this.connection).createEntityManager());

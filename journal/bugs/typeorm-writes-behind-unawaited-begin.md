@@ -16,5 +16,7 @@
 went on at once, and so joined its transaction. Each such statement now waits for the one before it. Subscribers and nested transactions don't, since that line may be waiting for them.
 The test is `tests/scenarios/packages/typeorm_write_behind_rollback_is_refused.py`.
 
-**Still open** without `retry`, as on 0.2.0. The `BEGIN` is refused and rolled back, and a write behind it is saved by itself, since nothing tells it from another request's
-(`tests/known-bugs/packages/typeorm_saves_write_behind_refused_begin.py`).
+**Without `retry`** the `BEGIN` is refused and rolled back, and a write behind it was saved by itself, as on 0.2.0. That was left open at first, since nothing seemed to tell it from another request's.
+But code that does not await its `BEGIN` sends the rest before it yields. So each runner that is made before the next microtask now fails with that `BEGIN`. To throw at once was turned down:
+`manager.query` would turn that into a rejection again. The test is `packages/typeorm_saves_write_behind_refused_begin`. Another request that was already queued as a microtask can be refused too, with nothing saved.
+A program that awaits something else and then writes, having ignored the `BEGIN`'s error, still has that write saved alone.
