@@ -39,7 +39,7 @@ Django's `iterator()` has its rows put aside at the loop's first write. That was
 | Run the query again after each foreign commit, and compare. | Not built. It takes quadratic time on a busy database, and the loop's own writes change the answer. |
 | Have `save()` compare the columns that it writes with what the query gave. | Chosen. The update names the values that were compared, so it needs no transaction. |
 
-That leaves a write which the program itself computes from an old row, as by `update(n=row.n + 1)`.
+`update()` of one key and `bulk_update()` [came later](bugs/iterator-updates-by-old-row.md). That leaves a write whose row no object of the loop names.
 
 ## What is left
 

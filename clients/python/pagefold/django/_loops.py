@@ -8,16 +8,16 @@ import copy
 import functools
 import json
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import date, time, timedelta
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
-from weakref import WeakKeyDictionary, WeakSet
+from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
 
-from django.db import OperationalError, connections
-from django.db.models import F, Func, Model, QuerySet, TextField
+from django.db import OperationalError, connections, transaction
+from django.db.models import F, Func, Model, QuerySet, TextField, Value
 from django.db.models.fields.files import FieldFile
 from django.db.models.lookups import Exact
 from django.db.models.query import ModelIterable
@@ -27,6 +27,8 @@ from pagefold import _locking
 _UNCHANGING = (str, int, float, bytes, type(None), Decimal, date, time, timedelta, UUID)
 # A loop knows what it has written to so many of the latest rows.
 _ROWS_REMEMBERED = 10_000
+# Begins the names of our own queries' annotations.
+_OURS = "pagefold_"
 
 
 class _Value:
@@ -55,12 +57,18 @@ def _stored(field: Any, value: Any, connection: Any) -> object:
     return object()
 
 
+class _Row(dict[str, _Value]):
+    """An object's values as they came."""
+
+
 class _Loop:
     def __init__(self, connection: Any) -> None:
         self.connection, self._db = connection, connection.connection
         self.first_rivals = self.rivals()
         #: Those that still hand its objects out. A prefetch does after the query has ended.
         self.readers = 1
+        #: By model and key, those of its objects that the program still has, and has not read again.
+        self.rows: WeakValueDictionary[tuple[object, object], _Row] = WeakValueDictionary()
         #: By row and column, what its own writes may have left. That is one value once they have committed. None is the query's.
         self._written: OrderedDict[tuple[object, object], dict[str, list[_Value | None]]] = OrderedDict()
 
@@ -71,8 +79,14 @@ class _Loop:
             return int(version) - json.loads(stats)["commits"]
         return _locking.ask(self._db, "PRAGMA data_version") or object()
 
-    def expected(self, field: Any, key: object, loaded: _Value) -> list[_Value]:
-        return [it or loaded for it in self._written.get((field.model, key), {}).get(field.attname, [None])]
+    def has_rival_changed(self, loaded: _Row, key: object, fields: Iterable[Any], present: Model | None, rivals: object) -> bool:
+        for field in fields:
+            written = self._written.get((field.model, key), {}).get(field.attname, [None])
+            known = [it or loaded[field.attname] for it in written]
+            is_same = present and any(it.matches(field, vars(present).get(field.attname), self.connection) for it in known)
+            if not is_same and all(it.rivals != rivals for it in known):
+                return True
+        return False
 
     def note_write(self, field: Any, key: object, new: _Value) -> None:
         columns = self._written[field.model, key] = self._written.pop((field.model, key), {})
@@ -85,7 +99,7 @@ class _Loop:
 
 
 # By an object's `_state`, which no copy of it shares: its loop, and its values as they came.
-_loaded: WeakKeyDictionary[object, tuple[_Loop, dict[str, _Value]]] = WeakKeyDictionary()
+_loaded: WeakKeyDictionary[object, tuple[_Loop, _Row]] = WeakKeyDictionary()
 _by_connection: WeakKeyDictionary[object, WeakSet[_Loop]] = WeakKeyDictionary()
 
 
@@ -97,6 +111,7 @@ def guard() -> None:
         (QuerySet, "_iterator", _prolonging),
         (QuerySet, "aiterator", _prolonging_async),
         (QuerySet, "update", _following),
+        (QuerySet, "bulk_update", _checking_many),
         (Model, "_do_update", _checking),
         (Model, "refresh_from_db", _forgetting),
     ]
@@ -121,9 +136,20 @@ def _noting(plain: Callable[[Any], Iterator[Model]]) -> Callable[[Any], Iterator
         finally:
             _leave(loop)
 
+    def read_again(iterable: Any, loops: list[_Loop]) -> Iterator[Model]:
+        """An `update()` may be computed from these, and not from what a loop has given."""
+        for instance in plain(iterable):
+            for loop in loops:
+                loop.rows.pop((instance._meta.concrete_model, instance.pk), None)
+            yield instance
+
     @functools.wraps(plain)
     def iterate(iterable: Any) -> Iterator[Model]:
-        return noted(iterable) if iterable.chunked_fetch else plain(iterable)
+        if iterable.chunked_fetch:
+            return noted(iterable)
+        is_ours = any(it.startswith(_OURS) for it in iterable.queryset.query.annotations)
+        loops = _by_connection and not is_ours and _loops_on(iterable.queryset.db)
+        return read_again(iterable, loops) if loops else plain(iterable)
 
     return iterate
 
@@ -170,7 +196,9 @@ def _prolonging_async(plain: Callable[..., AsyncIterator[Any]]) -> Callable[...,
 
 def _note(instance: Model, loop: _Loop) -> None:
     given = [(it, vars(instance)[it.attname]) for it in instance._meta.concrete_fields if it.attname in vars(instance)]
-    _loaded[instance._state] = loop, {it.attname: _Value(it, value, loop.connection, loop.first_rivals) for it, value in given}
+    row = _Row({it.attname: _Value(it, value, loop.connection, loop.first_rivals) for it, value in given})
+    _loaded[instance._state] = loop, row
+    loop.rows[instance._meta.concrete_model, instance.pk] = row
     for related in instance._state.fields_cache.values():
         if related is not None and related._state not in _loaded:
             _note(related, loop)
@@ -204,51 +232,122 @@ def _only_key(rows: Any) -> object:
     return None
 
 
+def _loops_on(alias: str) -> list[_Loop]:
+    return [it for it in _by_connection.get(connections[alias], ()) if it.readers] if _by_connection else []
+
+
+def _texts(fields: Iterable[Any]) -> dict[str, Func]:
+    """What a row holds, as text that needs no conversion, so that an update can ask for just that."""
+    return {_OURS + it.attname: Func(F(it.attname), function="quote", output_field=TextField()) for it in fields}
+
+
+def _changed(model: type[Model]) -> OperationalError:
+    reason = f"another writer has changed this {model.__name__} since iterator() read it; load it again"
+    error = OperationalError(f"database is locked: {reason}")
+    error.__cause__ = _locking.busy(reason)
+    return error
+
+
+def _write_unless_changed(
+    loop: _Loop, loaded: _Row, rows: Any, key: object, checked: dict[Any, Any], write: Callable[[Any], Any], table: Any
+) -> Any:
+    """Calls `write` with `rows`, narrowed to what was compared. One that `rows` leaves out of its `table` is no conflict."""
+    texts = _texts(checked)
+    tried = outcome = None
+    while True:
+        present = next(iter(table.filter(pk=key).select_related(None).defer(None).annotate(**texts)), None)
+        rivals = loop.rivals()
+        if loop.has_rival_changed(loaded, key, checked, present, rivals):
+            if rows is not table and not rows.exists():
+                return 0
+            raise _changed(rows.model)
+        held = present and {it: getattr(present, it) for it in texts}
+        # A view or a trigger may report no row, whoever else writes.
+        if held == tried and held:
+            return outcome
+        tried = held
+        if (outcome := write(rows.alias(**texts).filter(**held) if held else rows)) or not held:
+            break
+    for field, value in checked.items():
+        loop.note_write(field, key, _Value(field, value, loop.connection, rivals))
+    return outcome
+
+
 def _following(plain: Callable[..., int]) -> Callable[..., int]:
     @functools.wraps(plain)
     def update(rows: Any, /, **values: Any) -> int:
-        count = plain(rows, **values)
-        if count and _by_connection and (key := _only_key(rows)) is not None:
-            for loop in [it for it in _by_connection.get(connections[rows.db], ()) if it.readers]:
-                for name, value in values.items():
-                    if not _is_expression(value):
-                        field, plain_value = rows.model._meta.get_field(name), value.pk if isinstance(value, Model) else value
-                        loop.note_write(field, key, _Value(field, plain_value, loop.connection, loop.first_rivals))
+        rows._for_write = True
+        loops = _loops_on(rows.db)
+        if not loops or (key := _only_key(rows)) is None or rows.query.is_sliced or rows.query.combinator:
+            return plain(rows, **values)
+        meta = rows.model._meta
+        given = {
+            meta.get_field(name): it.pk if isinstance(it, Model) else it
+            for name, it in values.items()
+            if not _is_expression(it)
+        }
+        guard, loaded = next(((it, row) for it in loops if (row := it.rows.get((meta.concrete_model, key)))), (None, _Row()))
+        checked = {it: value for it, value in given.items() if getattr(it, "attname", None) in loaded}
+        count: int
+        if guard and checked:
+            table, rows._result_cache = rows.model._base_manager.using(rows.db), None
+            count = _write_unless_changed(guard, loaded, rows, key, checked, lambda it: plain(it, **values), table)
+        else:
+            count = plain(rows, **values)
+        for loop in loops if count else ():
+            for field, value in given.items():
+                if not (loop is guard and field in checked):
+                    loop.note_write(field, key, _Value(field, value, loop.connection, loop.first_rivals))
         return count
 
     return update
 
 
+def _checking_many(plain: Callable[..., int]) -> Callable[..., int]:
+    @functools.wraps(plain)
+    def bulk_update(rows: Any, objs: Any, fields: Any, *more: Any, **options: Any) -> int:
+        rows._for_write = True
+        if not (loops := _loops_on(rows.db)) or not fields:
+            return plain(rows, objs, fields, *more, **options)
+        objects, names, meta = tuple(objs), list(fields), rows.model._meta
+        written = [it for it in map(meta.get_field, names) if it.concrete]
+        guarded = [(it, *entry) for it in objects if (entry := _loaded.get(it._state)) and entry[0] in loops]
+        if not guarded:
+            return plain(rows, objects, names, *more, **options)
+        # Its commit is validated against the rows that are compared.
+        with transaction.atomic(using=rows.db):
+            table = rows.model._base_manager.using(rows.db).annotate(**{_OURS: Value(1)})
+            present = table.in_bulk([it.pk for it, _, _ in guarded])
+            rivals = {it: it.rivals() for it in loops}
+            writes = []
+            for instance, loop, loaded in guarded:
+                values = ((it, getattr(instance, it.attname)) for it in written if it.attname in loaded)
+                checked = {it: value for it, value in values if not _is_expression(value)}
+                # A row that has gone is not written.
+                row = present.get(instance.pk)
+                if row and loop.has_rival_changed(loaded, instance.pk, checked, row, rivals[loop]):
+                    raise _changed(rows.model)
+                writes += [(loop, field, instance.pk, value) for field, value in checked.items()]
+            count = plain(rows, objects, names, *more, **options)
+            for loop, field, key, value in writes:
+                loop.note_write(field, key, _Value(field, value, loop.connection, rivals[loop]))
+        return count
+
+    return bulk_update
+
+
 def _checking(plain: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(plain)
     def update(instance: Model, rows: Any, using: str, key: Any, values: Any, *more: Any, **options: Any) -> Any:
-        loop, loaded = _loaded.get(instance._state, (None, {}))
+        def write(chosen: Any) -> Any:
+            return plain(instance, chosen, using, key, values, *more, **options)
+
+        loop, loaded = _loaded.get(instance._state, (None, _Row()))
         checked = {it: value for it, _, value in values if it.attname in loaded and not _is_expression(value)}
         if not (loop and loop.readers and checked) or loop.connection.alias != using:
-            return plain(instance, rows, using, key, values, *more, **options)
+            return write(rows)
         if (first_key := loaded.get((pk := rows.model._meta.pk).attname)) and not first_key.matches(pk, key, loop.connection):
-            return plain(instance, rows, using, key, values, *more, **options)
-        expected = {it: loop.expected(it, key, loaded[it.attname]) for it in checked}
-        # What the row holds now, also as text that needs no conversion, so that the update can ask for just that.
-        texts = {f"pagefold_{it.attname}": Func(F(it.attname), function="quote", output_field=TextField()) for it in checked}
-        tried = outcome = None
-        while True:
-            present = next(iter(rows.filter(pk=key).select_related(None).defer(None).annotate(**texts)), None)
-            rivals = loop.rivals()
-            for field, known in expected.items():
-                is_same = present and any(it.matches(field, vars(present).get(field.attname), loop.connection) for it in known)
-                if not is_same and all(it.rivals != rivals for it in known):
-                    reason = f"another writer has changed this {type(instance).__name__} since iterator() read it; load it again"
-                    raise OperationalError(f"database is locked: {reason}") from _locking.busy(reason)
-            held = present and {it: getattr(present, it) for it in texts}
-            # A view or a trigger may report no row, whoever else writes.
-            if held == tried and held:
-                return outcome
-            tried, unchanged = held, rows.alias(**texts).filter(**held) if held else rows
-            if (outcome := plain(instance, unchanged, using, key, values, *more, **options)) or not held:
-                break
-        for field, value in checked.items():
-            loop.note_write(field, key, _Value(field, value, loop.connection, rivals))
-        return outcome
+            return write(rows)
+        return _write_unless_changed(loop, loaded, rows, key, checked, write, rows)
 
     return update

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""A Django loop over `iterator()` that calls `update()` with a value from its old row overwrites another's commit.
+"""A Django loop over `values_list().iterator()` that calls `update()` with a value from its old row overwrites another's commit.
 
-A local file keeps that other writer out. Cause: the query's rows are put aside at the first write, and only `save()` says which
+A local file keeps that other writer out. Cause: the query's rows are put aside at the first write, and only an object says which
 of them a write depends on. See journal/stale-reads-are-errors.md.
 
-Control: the loop calls `save()`.
+Control: the loop is over objects.
 """
 
 from rig.applications import dj, shop
@@ -20,9 +20,9 @@ must(
         n = models.IntegerField()
         class Meta: app_label, db_table = 'shop', 'stock'
     try:
-        for it in Stock.objects.order_by('id').iterator(chunk_size=2):
-            it.n += 1
-            it.save() if CONTROL else Stock.objects.filter(id=it.id).update(n=it.n)
+        rows = Stock.objects.order_by('id')
+        for it in (rows if CONTROL else rows.values_list(named=True)).iterator(chunk_size=2):
+            Stock.objects.filter(id=it.id).update(n=it.n + 1)
             if it.id == 1: rival('UPDATE stock SET n = 150 WHERE id = 4')
     except Exception as error:
         assert pagefold.is_busy(error), error
