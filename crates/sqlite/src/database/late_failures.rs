@@ -35,14 +35,15 @@ impl Database {
 
     /// Why that query must be stopped as it starts, if it might give a row before it asks for any page.
     pub(super) fn refusal_of_doomed_query(&self, host: &Host, starting: Statement<'_>) -> Option<Failure> {
-        let is_compound = || {
+        // A view can hide a second `SELECT`.
+        let may_be_compound = || {
             let words = || sql::tokens(starting.sql().unwrap_or_default());
-            words().skip(1).any(|word| sql::is_any(word, &["select", "values", "join"]))
+            words().skip(1).any(|word| sql::is_any(word, &["select", "values", "from"]))
         };
         self.doomed_query.filter(|id| *id == starting.id())?;
         let has_virtual_table = starting.foreign_code().is_none_or(|it| it.has_virtual_table);
         let is_due = host.trees_of(starting).is_some_and(|it| !it.used.is_empty())
-            || has_virtual_table && is_compound();
+            || has_virtual_table && may_be_compound();
         is_due.then(|| Failure::new(ffi::BUSY, OLD_SNAPSHOT))
     }
 

@@ -1,13 +1,7 @@
 #!/usr/bin/python3
-"""In plain mode, PDO's `fetchAll()` raises nothing and gives 1 row of 51, for a view whose first row needs no page.
+"""In plain mode, PDO's `fetchAll()` gives all rows of a view whose first row needs no page, or is refused.
 
-It takes an unclosed `fetch()`, `writers=many`, and a rival that changes the view's table first. So did
-0.2.0.
-
-Cause: `refusal_of_doomed_query` (crates/sqlite/src/database/late_failures.rs) looks for a second `SELECT` in the query's own
-text.
-
-The control has no rival.
+It runs beside an unclosed `fetch()`, with `writers=many`, after a rival has changed the view's table. The control has no rival.
 """
 
 import json
