@@ -2,11 +2,14 @@
 //!
 //! SQLite checks foreign keys, and lets their setting change, only between transactions. So we follow where it would be.
 
+use std::collections::BTreeSet;
 use std::ffi::c_int;
 
 use anyhow::{Context, ensure};
+use pagefold_client::IdChoice;
 use rusqlite::ffi::{self, SQLITE_IGNORE, SQLITE_OK};
 
+use super::explain;
 use crate::library::{Asked, Connection};
 
 /// What the authorizer has learned of a statement.
@@ -14,6 +17,8 @@ use crate::library::{Asked, Connection};
 pub struct Heard {
     request: Option<Request>,
     reads: bool,
+    /// What `PRAGMA pagefold_ids` is to set.
+    ids: Option<String>,
 }
 
 enum Request {
@@ -46,6 +51,11 @@ impl Heard {
             (ffi::SQLITE_PRAGMA, Some(name), Some(_)) if name.eq_ignore_ascii_case("synchronous") => {
                 return Ok(SQLITE_IGNORE);
             }
+            // It would take effect at once, and stay if our transaction fails.
+            (ffi::SQLITE_PRAGMA, Some(name), Some(ids)) if name.eq_ignore_ascii_case("pagefold_ids") => {
+                self.ids = Some(ids.into());
+                return Ok(SQLITE_IGNORE);
+            }
             _ => {
                 self.reads |= action == ffi::SQLITE_READ;
                 return Ok(SQLITE_OK);
@@ -76,6 +86,7 @@ impl Transactions {
         writes: bool,
         checks_keys: bool,
     ) -> anyhow::Result<()> {
+        heard.ids.iter().try_for_each(|ids| ensure_ids(db, ids))?;
         let was_open = self.is_open();
         match &heard.request {
             Some(Request::Begin) => {
@@ -103,4 +114,19 @@ impl Transactions {
         let found = self.savepoints.iter().rposition(|it| it.eq_ignore_ascii_case(savepoint));
         found.with_context(|| format!("no such savepoint: {savepoint}"))
     }
+}
+
+/// Lets a script name the ids that its database has, and no others.
+fn ensure_ids(db: &Connection, wanted: &str) -> anyhow::Result<()> {
+    let plain = |words: &str| {
+        let IdChoice { ids, exact } = words.to_ascii_lowercase().parse()?;
+        anyhow::Ok((ids, BTreeSet::from_iter(exact.names)))
+    };
+    let present = db.text("PRAGMA pagefold_ids").map_err(|error| explain(db, error))?;
+    ensure!(
+        plain(wanted)? == plain(&present)?,
+        "PRAGMA pagefold_ids can't be undone with the rest of the file; run `pagefold set NAME ids {wanted}` first, \
+         and then this again"
+    );
+    Ok(())
 }
