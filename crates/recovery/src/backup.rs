@@ -162,6 +162,7 @@ pub async fn backup(
 
 impl Pass<'_> {
     async fn run(&self) -> Result<(), Error> {
+        let servers = self.cluster.call(|admin| admin.servers()).await;
         // In this order, a name without a database is one that is lost, or has been dropped for some minutes.
         let names = self.cluster.call(|admin| admin.list()).await?;
         let Partial { found: inventory, down } = self.cluster.call(|admin| admin.inventory()).await?;
@@ -183,8 +184,20 @@ impl Pass<'_> {
         let wanted = databases.iter().map(|(listing, _)| listing).chain(lost);
         let wanted: Vec<_> = wanted.map(|it| (it.id, it.name.to_string())).collect();
         let idle = self.idle.borrow().clone();
-        runs.add(self.to, Run { began, is_complete: false, databases: wanted.clone(), scrubbed, idle })
-            .await?;
+        let servers =
+            servers.unwrap_or_else(|_| runs.last().map(|run| run.servers.clone()).unwrap_or_default());
+        runs.add(
+            self.to,
+            Run {
+                began,
+                is_complete: false,
+                databases: wanted.clone(),
+                scrubbed,
+                idle,
+                servers: servers.clone(),
+            },
+        )
+        .await?;
         let layers = self.before.all().flat_map(Checkpoint::sized_layers);
         self.to_read.replace(match self.verify {
             true => layers.map(|(layer, _)| layer).collect(),
@@ -234,7 +247,7 @@ impl Pass<'_> {
         let databases = if is_complete { held.into_iter().collect() } else { wanted };
         let mut idle = self.idle.take();
         idle.retain(|substance, _| after.stored_clocks.contains_key(substance));
-        runs.add(self.to, Run { began, is_complete, databases, scrubbed, idle }).await?;
+        runs.add(self.to, Run { began, is_complete, databases, scrubbed, idle, servers }).await?;
         if is_complete {
             // The previous release left them in place of that record.
             Watermark::delete_all(self.to).await?;

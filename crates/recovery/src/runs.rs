@@ -26,9 +26,12 @@ pub struct Run {
     pub is_complete: bool,
     pub databases: Vec<(DatabaseId, String)>,
     pub scrubbed: Cursor,
-    /// It is stored after the rest, unless it is empty.
+    /// It is stored after the rest, with `servers`, unless both are empty.
     #[serde(skip)]
     pub idle: Idle,
+    /// The addresses of the cluster's servers, where a recovery looks for signs of its life.
+    #[serde(skip)]
+    pub servers: Vec<String>,
 }
 
 /// The clocks of the checkpoints that were not stored again for their sake, by [`Checkpoint::substance`](pagefold_history::Checkpoint::substance).
@@ -38,14 +41,17 @@ pub type Idle = BTreeMap<u128, Clocks>;
 impl Run {
     fn encode(&self) -> Bytes {
         let bytes = postcard::to_extend(self, MAGIC.to_vec());
-        let bytes = bytes
-            .and_then(|it| if self.idle.is_empty() { Ok(it) } else { postcard::to_extend(&self.idle, it) });
+        let bytes = bytes.and_then(|it| match self.idle.is_empty() && self.servers.is_empty() {
+            true => Ok(it),
+            false => postcard::to_extend(&(&self.idle, &self.servers), it),
+        });
         bytes.expect("our own types can be encoded").into()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (run, rest) = postcard::take_from_bytes(bytes.strip_prefix(MAGIC)?).ok()?;
-        Some(Self { idle: postcard::from_bytes(rest).unwrap_or_default(), ..run })
+        let (idle, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        Some(Self { idle, servers: postcard::from_bytes(rest).unwrap_or_default(), ..run })
     }
 }
 

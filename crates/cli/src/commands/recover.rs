@@ -22,7 +22,7 @@ const TO_TAKE_PACK_STORE: Duration = Duration::from_secs(8);
 /// It says up to what time each was recovered, and can be run again after an interruption. Databases that the cluster
 /// has are left alone, or with --verify or --only have their damaged packs put back. An etcd group whose three disks are empty is founded anew. If another cluster still uses this
 /// cluster's pack store, it loses the databases that are recovered here. So unless its servers are known to have ended, this asks first
-/// at a terminal, and otherwise needs --accept-two-histories. So it does if --from names a pack store whose cluster shows signs of life.
+/// at a terminal, and otherwise needs --accept-two-histories. So it does if --from names a backup or a pack store whose cluster shows signs of life.
 #[derive(clap::Args)]
 pub struct Args {
     /// A backup, or a dead cluster's pack store, as seen from this machine; for several cells, a line for each etcd group [default: this cluster's pack store]

@@ -1,10 +1,14 @@
 //! Taking or copying databases from the pack store of another cluster, which may be alive.
 
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::recovery::{Answer, Request};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::plan::Plan;
 use super::{Recovery, unexpected};
@@ -13,6 +17,8 @@ use crate::Error;
 /// A server that is alive stores its watermarks several times in this while.
 const SILENCE_OF_THE_DEAD: Duration = Duration::from_secs(120);
 const MOST_NAMED: usize = 5;
+const TO_CONNECT: Duration = Duration::from_secs(3);
+const PROBES_AT_ONCE: usize = 256;
 
 impl Recovery<'_> {
     /// When another cluster last used an id in this pack store, by its own clock.
@@ -68,17 +74,19 @@ impl Recovery<'_> {
 
     /// Says in words if the cluster that databases are copied from shows signs of life. Nothing stops that one.
     ///
-    /// A backup has none to show, and a drill is the recovery of a running cluster's. What this cluster has had is only repaired.
+    /// What this cluster has had is only repaired.
     async fn life_in_source(&self, plans: &[Plan<'_>]) -> Result<Option<String>, Error> {
-        let Some((source, find_users)) =
-            self.other.filter(|it| !it.survey.is_backup()).zip(self.options.find_users)
-        else {
-            return Ok(None);
-        };
+        let Some((source, find_users)) = self.other.zip(self.options.find_users) else { return Ok(None) };
         let is_new = |plan: &&Plan| {
             plan.rescue.beside.is_none() && !plan.rescue.ids().any(|id| self.inventory.contains_key(&id))
         };
         let ids = plans.iter().filter(is_new).flat_map(|plan| plan.rescue.ids());
+        if source.survey.is_backup() {
+            let Some(run) = source.survey.runs.last().filter(|_| ids.count() > 0) else { return Ok(None) };
+            let own = self.cluster.call(|admin| admin.servers()).await?;
+            let running = running_beside(&own, &run.servers).await;
+            return Ok((!running.is_empty()).then(|| source_lives("seems to be running", &running)));
+        }
         let Some(last_use) = ids.filter_map(|id| source.survey.last_use(id)).max() else { return Ok(None) };
         let own = self.cluster.call(|admin| admin.servers()).await?;
         let mut servers = find_users(&**source.store, &own).await?;
@@ -91,11 +99,7 @@ impl Recovery<'_> {
         } else {
             return Ok(None);
         };
-        Ok(Some(format!(
-            "The cluster that these databases are copied from {sign} at {}. Nothing stops it, and this one never gets its \
-             later commits, so make sure that it is down.",
-            some_of(&Vec::from_iter(servers.into_iter().map(|(server, _)| server)))
-        )))
+        Ok(Some(source_lives(&sign, &Vec::from_iter(servers.into_iter().map(|(server, _)| server)))))
     }
 
     fn since(&self, time: Timestamp) -> Duration {
@@ -153,6 +157,33 @@ impl Recovery<'_> {
             )
         }))
     }
+}
+
+/// Those of a backup's servers that take a connection, and are not this cluster's `own`. Nothing is sent to them.
+///
+/// A drill recovers a running cluster's backup, so there are none beside servers that no other machine can reach.
+async fn running_beside(own: &[String], backed_up: &[String]) -> Vec<String> {
+    let is_loopback = |address: &String| {
+        address.starts_with("localhost:") || address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
+    };
+    if own.iter().all(is_loopback) {
+        return Vec::new();
+    }
+    let probe = async |address: String| {
+        let connected = timeout(TO_CONNECT, TcpStream::connect(&address)).await;
+        matches!(connected, Ok(Ok(_))).then_some(address)
+    };
+    let others = backed_up.iter().filter(|it| !own.contains(it)).cloned();
+    let probed: Vec<_> = stream::iter(others).map(probe).buffered(PROBES_AT_ONCE).collect().await;
+    probed.into_iter().flatten().collect()
+}
+
+fn source_lives(sign: &str, servers: &[String]) -> String {
+    format!(
+        "The cluster that these databases are copied from {sign} at {}. Nothing stops it, and this one never gets its \
+         later commits, so make sure that it is down.",
+        some_of(servers)
+    )
 }
 
 fn some_of(servers: &[String]) -> String {
