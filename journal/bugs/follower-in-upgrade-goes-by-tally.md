@@ -17,4 +17,4 @@ is lengthened by as much. A drop that seems over 2 s old by the tally gets a who
 
 **Test.** The three scripts.
 
-**Cost.** Such a follower keeps history, holds and drops for longer, by up to its tally's lead. A source of release 0.2.0 sends no count, and [that case is open](old-source-and-follower-in-upgrade-end-hold.md).
+**Cost.** Such a follower keeps history, holds and drops for longer, by up to its tally's lead. A source of release 0.2.0 sends no count, and [has a stand-in](old-source-and-follower-in-upgrade-end-hold.md).

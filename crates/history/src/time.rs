@@ -377,6 +377,13 @@ impl Times<'_> {
         lead
     }
 
+    /// For a source of protocol version 7, which sends no count, to a mirror that goes by the tally. The time up to which a batch is
+    /// complete is a little old, so it serves only if the tally is far ahead of it.
+    pub(crate) fn stand_in_for_count(self, through: Timestamp) -> Option<(Timestamp, Option<Backdated>)> {
+        let is_far_ahead = self.believed().time > after(through, SMALL_STEP);
+        (is_far_ahead && self.0.archive.trusted_clock().runtime().is_none()).then_some((through, None))
+    }
+
     /// Whether the database has a count of its own, and does not go by its cluster's tally.
     pub(crate) fn has_own_count(self) -> bool {
         self.0.timeline.lock().lived.is_some()

@@ -54,7 +54,7 @@ impl History {
         }
         if sequence >= intake.sequence {
             let (own, mut policy) = (Policy::of(&self.manifest()), policy);
-            if let Some(count) = count {
+            if let Some(count) = count.or_else(|| self.times().stand_in_for_count(through?)) {
                 policy.put_off_hold(count.0, self.times().take_count(count), &own);
             }
             if let Some(policy) = Some(policy.over(&own)).filter(|new| *new != own) {

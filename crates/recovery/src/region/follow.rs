@@ -376,6 +376,7 @@ impl Following {
             // Afresh, since the promotion may have been while that server was down.
             let Overview { identity, ties, .. } = self.pair.follower.overview().await?;
             if ties.followed().is_some() {
+                self.hold.outdate_unheeded_term(server, &self.pair.follower).await?;
                 self.pair.source.ask_server(server, Request::Reassure(identity, doubt)).await?;
             }
         }

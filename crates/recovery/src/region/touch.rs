@@ -156,6 +156,26 @@ impl Hold {
         state.bound.get(server) == Some(&doubt.run) || state.pledged.contains(server)
     }
 
+    /// Comes before a server is told so. One that has gone back to 0.2.0 heeds no term, though a holder that can't reach it would
+    /// attest that it has stopped. So the follower issues another, which nobody holds.
+    pub(super) async fn outdate_unheeded_term(
+        &self,
+        server: &str,
+        follower: &Cluster,
+    ) -> Result<(), crate::Error> {
+        if !self.state().pledged.contains(server) {
+            return Ok(());
+        }
+        match follower.ask(Request::NewestTerm(None)).await {
+            Ok(Answer::Issued(Some(_))) => {
+                follower.ask(Request::TakeTerm { above: 0, holder: [0; 16] }).await.map(drop)
+            }
+            // A follower of 0.2.0 has none.
+            Ok(_) | Err(crate::Error::Cluster(ClientError::Invalid(_))) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Goes on until the result is dropped. It returns once the source stops without this, or after a while if this stands by.
     pub(super) async fn begin(&self, follower: Cluster, identity: u64) -> io::Result<oneshot::Sender<()>> {
         let runtime =

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-"""A lone source is upgraded, and goes back to the previous release from a copy of its folder.
-The `follow` that holds the term never reaches it again, and attests that it has stopped, while another keeps it going.
-Both regions take commits, with no word.
+"""A lone source is upgraded, and goes back to the previous release from a copy of its folder. The `follow` that holds the term
+never reaches it again, while another keeps it going. `promote --source-is-down` must then ask for the word.
 
-Cause: the source has lost the term, and can't store another. Control: the source restarts with this release.
+Control: the source restarts with this release.
 """
 
 import shutil

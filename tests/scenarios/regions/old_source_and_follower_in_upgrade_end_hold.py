@@ -1,8 +1,7 @@
 #!/usr/bin/python3
 """A follower in the middle of an upgrade, whose date is 40 days ahead, must keep a later hold from a source of the last release.
 
-Cause: such a source sends no count, and without a runtime the copy has none of its own. So it goes by its cluster's tally, as the
-last release does. Control: the date is right.
+Such a source sends no count, and without a runtime the copy has none of its own. Control: the date is right.
 """
 
 import time
