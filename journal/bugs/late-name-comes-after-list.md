@@ -1,4 +1,4 @@
-# A name that `list` lacks can still appear (open)
+# A name that `list` lacks can still appear
 
 **Found by** an independent tester of the fix for late names.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `list` does not read the notes of `server/src/naming/coming.rs`, by which a look at one name makes its answer final.
 
-**Attempts.** None: it was found too late for this release. `list` would have to settle all notes before it answers.
+**Fix.** Before each page, `list` settles the notes in the token's scope, as `info` does for one.
 
-**Test.** `tenants/late_name_comes_after_list`, which is expected to fail.
+**Test.** `tenants/late_name_comes_after_list`.
+
+**Cost.** One more read of etcd for each page. It waits for the creations that are under way, for 2 s at most.

@@ -10,3 +10,6 @@
 Only a note in the file's place stops every SQLite, and `pagefold link` or `import --retire` leaves one. To have `load` write such notes was not tried: it does not know the files of a pattern, and the folder may be read-only.
 
 **Test.** `packages/worker_writes_listed_file_locally`, which is expected to fail.
+
+**A second look** found two more ways, and built neither. A worker reads `NODE_OPTIONS` only if it is given its own `env` or `execArgv`, so setting that reaches few.
+`load` could give the extension to every copy under `node_modules` beforehand, since threads share an addon's SQLite. That misses copies elsewhere, as this script's, and loads addons that the program never would.

@@ -119,7 +119,13 @@ impl Options {
 
     pub fn load(&self, listen: SocketAddr) -> anyhow::Result<Security> {
         let (identity, keyring) = self.guards.load(listen)?;
-        Ok(Security { identity, keyring, limits: self.limits(), names_in_metrics: self.names_in_metrics })
+        Ok(Security {
+            identity,
+            keyring,
+            keyring_file: self.guards.token_keys.clone(),
+            limits: self.limits(),
+            names_in_metrics: self.names_in_metrics,
+        })
     }
 
     fn limits(&self) -> Limits {

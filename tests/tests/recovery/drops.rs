@@ -214,7 +214,7 @@ fn forever_says_that_packs_from_before_a_recovery_are_left_and_how_to_delete_the
     });
     lose_commit_store(&mut pagefold);
     // This has the catalog take the pack store's names.
-    pagefold.open("new").run("CREATE TABLE t(x)");
+    assert!(complaint(&pagefold, &["create", "new"]).contains("pagefold recover"));
     for (name, id) in names.into_iter().zip(&ids) {
         let said = pagefold.command(&["drop", name, "--forever", "--yes"]);
         assert!(has_packs(&pagefold, id) && said.contains("recover --release"), "{said}");
@@ -222,6 +222,7 @@ fn forever_says_that_packs_from_before_a_recovery_are_left_and_how_to_delete_the
     }
     recover(&pagefold, &["--release"]);
     assert!(!ids.iter().any(|id| has_packs(&pagefold, id)));
+    pagefold.open("new").run("CREATE TABLE t(x)");
     assert!(!pagefold.command(&["drop", "new", "--forever", "--yes"]).contains("--release"));
 }
 
@@ -356,7 +357,7 @@ fn a_lost_database_that_is_dropped_for_good_stays_so_and_a_held_one_cannot_be() 
     ["erased", "held"].into_iter().for_each(|name| _ = pagefold.command(&["gc", name]));
     let erased = packs_of(&pagefold).join(id_of(&pagefold, "erased"));
     lose_commit_store(&mut pagefold);
-    pagefold.open("other").run("CREATE TABLE t(x)");
+    assert!(complaint(&pagefold, &["create", "other"]).contains("pagefold recover"));
     pagefold.command(&["drop", "erased", "--forever", "--yes"]);
     assert!(complaint(&pagefold, &["drop", "held", "--forever", "--yes"]).contains(&until));
     assert!(recover(&pagefold, &["--release"]).keys().eq(["held"]));

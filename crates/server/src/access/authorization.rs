@@ -33,6 +33,8 @@ pub struct Security {
     pub identity: Option<watch::Receiver<Identity>>,
     /// Clients must show a token that one of these keys signed.
     pub keyring: Option<watch::Receiver<Keyring>>,
+    /// Where that comes from. A change there takes a moment to be taken up.
+    pub keyring_file: Option<std::path::PathBuf>,
     /// What a token may store, unless it says otherwise.
     pub limits: Limits,
     /// Whether the metrics, which need no token, name databases though there is a keyring.

@@ -87,6 +87,7 @@ impl Node {
                 }
             }
             Cluster::List { after } => {
+                self.settle_names(&grant.databases).await?;
                 admin::Answer::Listed(self.catalog.list_covered(&grant.databases, after.as_ref()).await?)
             }
             Cluster::Status | Cluster::Describe | Cluster::Activity | Cluster::Placement
@@ -343,6 +344,7 @@ impl Node {
             Manage::Retain(window) => {
                 if window < history.retention() {
                     Newcomer::new(&self.groups, &self.heartbeat.cache).allow_deletion(listing).await?;
+                    requester.unless_expired()?;
                 }
                 history.times().set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
             }
@@ -360,10 +362,12 @@ impl Node {
             }
             Manage::Set(setting) => {
                 self.require_upgrade(setting.since(), &format!("set {setting}")).await?;
-                owner.set(setting).await.map(|()| Answer::Done)?
+                owner.set(setting, || requester.unless_expired()).await.map(|()| Answer::Done)?
             }
             Manage::ExactTables => admin::Answer::ExactTables(owner.exact_tables()).into(),
-            Manage::SetExactTables(names) => owner.set_exact_tables(&names).await.map(|()| Answer::Done)?,
+            Manage::SetExactTables(names) => {
+                owner.set_exact_tables(&names, || requester.unless_expired()).await.map(|()| Answer::Done)?
+            }
             // A tenant must not be able to put its load where it harms others.
             Manage::Move(_) | Manage::Unassign if !requester.grant.databases.is_everything() => {
                 return Err(denied("moving a database needs a token for all databases, *"));
@@ -465,7 +469,7 @@ impl Node {
             if server_pools.iter().all(Result::is_ok) { Vec::new() } else { self.members.addresses() };
         let members = Vec::from_iter(server_pools.into_iter().flatten().flatten());
         let overload = self.warning_of_overload(&members);
-        let keyrings = self.members.trouble_with_keyrings(&members, &self.address);
+        let keyrings = self.members.trouble_with_keyrings(&members, &self.address).await;
         servers.extend(members.into_iter().map(|member| member.address));
         servers.sort();
         servers.dedup();

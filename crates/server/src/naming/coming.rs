@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
+use pagefold_access::Scope;
 use pagefold_format::DatabaseId;
-use pagefold_protocol::admin::Listing;
+use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +23,7 @@ use crate::request::expiry::Expiry;
 const TO_ARRIVE: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-fn key<'a>(first: &'a Group, name: &Name) -> Key<'a, DatabaseId> {
+fn key<'a>(first: &'a Group, name: &str) -> Key<'a, DatabaseId> {
     Key::new(&first.records, format!("coming/{name}"))
 }
 
@@ -39,7 +41,7 @@ impl Node {
             return give.await;
         }
         let (first, Listing { name, id, .. }) = (self.groups.first(), listing);
-        let note = key(&first, name);
+        let note = key(&first, name.as_str());
         if !note.swap(None, Some(id)).await? {
             self.settle_name(name).await?;
             return Ok(Err(Refusal::Later(format!("{name} is being created"))));
@@ -49,10 +51,22 @@ impl Node {
         Ok(outcome)
     }
 
+    /// Settles every name of a scope, which must come before they are listed.
+    pub async fn settle_names(&self, scope: &Scope) -> Result<(), Refusal> {
+        let noted = key(&self.groups.first(), scope.prefix()).keys_within(MAX_ENTRIES).await?;
+        let names = noted.iter().filter_map(|it| it.split_once('/')?.1.parse::<Name>().ok());
+        let settle = async |name: Name| match self.settle_name(&name).await {
+            // One damaged record must not stop all listing.
+            Err(Refusal::Damaged(_)) => Ok(()),
+            settled => settled,
+        };
+        try_join_all(names.filter(|it| scope.covers(it.as_str())).map(settle)).await.map(drop)
+    }
+
     /// After this, a name that is found missing is given out only by a request that has not expired yet.
     pub async fn settle_name(&self, name: &Name) -> Result<(), Refusal> {
         let (first, began) = (self.groups.first(), Instant::now());
-        let note = key(&first, name);
+        let note = key(&first, name.as_str());
         let Some(id) = note.get().await? else { return Ok(()) };
         while began.elapsed() < TO_ARRIVE {
             sleep(LOOK_EVERY).await;

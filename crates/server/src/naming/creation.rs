@@ -203,10 +203,17 @@ impl Node {
 
     /// Makes the ownership record of a new id, by which all that is then stored for it can be found.
     pub async fn reserve(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<Listing, Refusal> {
-        futures::try_join!(group.check_number(), self.region.admit_name())?;
+        let (_, _, is_in_use) = futures::try_join!(
+            group.check_number(),
+            self.region.admit_name(),
+            OwnershipRecord::is_any_in(group)
+        )?;
         group.records.catch_up().await?;
         self.region.tell(group).await?;
         self.seeder.seed_if_due(id).await?;
+        if !is_in_use {
+            self.unless_emptied(group).await?;
+        }
         let listing = Listing {
             name: name.clone(),
             id,
@@ -218,6 +225,22 @@ impl Node {
             return Err(Refusal::Later("two databases drew the same id".into()));
         }
         Ok(ownership.listing)
+    }
+
+    /// Refuses a group that has none of its databases. Its real disks may only be unmounted, and going back to them would leave
+    /// a new database behind.
+    async fn unless_emptied(&self, group: &Group) -> Result<(), Refusal> {
+        let lost = self.catalog.read_all().await?.into_iter().find(|it| it.group == group.number);
+        match lost {
+            // That one may have been created just now.
+            Some(Listing { name, .. }) if !OwnershipRecord::is_any_in(group).await? => {
+                Err(Refusal::Damaged(format!(
+                    "no database can be created while the commit store lacks all that it had, such as {name}; mount its \
+                 disks, or if they are lost, run `pagefold recover`"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Gives a reserved id its name, and says whether the name was free. After the inner error the id certainly

@@ -320,12 +320,17 @@ impl Owner {
         }
     }
 
-    /// Gives every table loose ids but these, durably.
-    pub async fn set_exact_tables(self: &Arc<Self>, names: &[String]) -> Result<(), Refusal> {
+    /// Gives every table loose ids but these, durably. `unless_expired` is asked after the last wait.
+    pub async fn set_exact_tables(
+        self: &Arc<Self>,
+        names: &[String],
+        unless_expired: impl Fn() -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
         let _alone = self.following.storing.lock().await;
         let version = self.history.head().version;
         let tables = tables_at(self.history.versions(), version).await.map_err(|it| self.failed(it))?;
         let list = List::of(names, &tables).map_err(Refusal::Invalid)?;
+        unless_expired()?;
         self.store_setting(("ids", &list.to_stored())).await?;
         self.following.last.store(Some(Followed { version, list }.into()));
         Ok(())

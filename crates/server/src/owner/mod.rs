@@ -194,15 +194,21 @@ impl Owner {
         self.settings.get()
     }
 
-    /// Changes a setting durably, and obeys it from then on.
-    pub async fn set(self: &Arc<Self>, setting: Setting) -> Result<(), Refusal> {
+    /// Changes a setting durably, and obeys it from then on. `unless_expired` is asked after the last wait.
+    pub async fn set(
+        self: &Arc<Self>,
+        setting: Setting,
+        unless_expired: impl Fn() -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
         let _alone = self.following.storing.lock().await;
         if setting == Setting::Ids(Ids::Loose) {
+            unless_expired()?;
             self.store_setting(LOOSE_IN_EVERY_TABLE).await?;
         }
         if setting == Setting::SecureDelete(true) {
             self.check_zeroing().await?;
         }
+        unless_expired()?;
         self.store_setting(setting.words()).await
     }
 

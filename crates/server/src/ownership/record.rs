@@ -105,6 +105,10 @@ impl OwnershipRecord {
         Key::new(&group.records, format!("deed/{database}"))
     }
 
+    pub async fn is_any_in(group: &Group) -> Result<bool, Refusal> {
+        Ok(!Key::<Self>::new(&group.records, "deed/".into()).keys_within(1).await?.is_empty())
+    }
+
     /// That of an id whose group this cluster may not have.
     pub async fn of(groups: &Groups, database: DatabaseId) -> Result<Option<Self>, Refusal> {
         match groups.of(database).await {

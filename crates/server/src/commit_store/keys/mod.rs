@@ -273,6 +273,13 @@ impl<'a, T: Serialize + DeserializeOwned> Key<'a, T> {
         if self.key < end { self.scan_to(end, limit).await } else { Ok(Vec::new()) }
     }
 
+    /// The first keys that start with all of this one. Their values may be damaged.
+    pub async fn keys_within(&self, limit: usize) -> Result<Vec<String>, Refusal> {
+        let range = self.key.clone()..[&self.key[..], &[0xff]].concat().into();
+        let entries = bounded(self.records.store.scan(range, limit)).await?;
+        Ok(entries.iter().map(|(key, _)| String::from_utf8_lossy(key).into()).collect())
+    }
+
     async fn scan_to(&self, end: Bytes, limit: usize) -> Result<Vec<T>, Refusal> {
         let range = successor(&self.key)..end;
         let entries = bounded(self.records.store.scan(range, limit)).await?;

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-"""`set ids loose --exact` loses its connection while the pack store stalls. `info` shows the old setting, then the new.
-
-Cause: `set_exact_tables` (server/src/owner/exact_tables.rs) reads the schema after the last look at the request's expiry, and
-`settle_settings` waits only for a write of the manifest that has begun.
+"""`set ids loose --exact` loses its connection while the pack store stalls. What `info` shows then must stay so.
 
 Control: the server is restarted before the pack store goes on.
 """

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-"""Right after `token revoke`, `status` succeeds though no server has taken the change up, and the revoked token still commits.
-
-Cause: `status` only compares the keyrings that the servers have loaded with each other (server/src/peers/members/keyrings.rs),
-and they agree while all still have the old one. A server looks at its file once a second.
+"""Once `status` has succeeded after `token revoke`, the revoked token commits nothing.
 
 Control: it waits 3 s before `status`.
 """

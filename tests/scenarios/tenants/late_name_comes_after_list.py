@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-"""A name that `list` lacks after its `create` gave up still appears later.
-
-Cause: `list` does not read the notes of server/src/naming/coming.rs.
+"""A name that `list` lacks after its `create` or `fork` gave up must not appear later.
 
 Control: the stalled write never arrives.
 """

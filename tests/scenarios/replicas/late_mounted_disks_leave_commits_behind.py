@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-"""All voters are reinstalled and start before their disks are mounted, so they found a new group. An application makes a database
-there, and commits. The operator then goes back to the real disks, as docs/repairs.md says, and that commit is gone.
-
-Breaks: a confirmed commit is never lost.
-
-Cause: three machines with empty folders can't tell a first start from a late mount, and a new group refuses only the names that
-the pack store has (server/src/provenance/seeding.rs).
+"""All voters are reinstalled and start before their disks are mounted, so they found a new group. An application must not make a
+database there, which would be gone once the operator goes back to the real disks.
 
 Control: the disks are mounted before the first boot.
 """
