@@ -5,6 +5,7 @@ mod lookups;
 mod panics;
 mod placement;
 mod relays;
+mod rosters;
 mod trunks;
 mod writes;
 

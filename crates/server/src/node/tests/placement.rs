@@ -7,7 +7,7 @@ use super::*;
 use crate::placement::Usage;
 
 /// A server that does its chores. Dropping it is a crash.
-struct Running(Arc<Node>, #[expect(dead_code, reason = "it ends the tasks")] JoinSet<()>);
+pub(super) struct Running(pub Arc<Node>, #[expect(dead_code, reason = "it ends the tasks")] JoinSet<()>);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -15,7 +15,7 @@ impl Drop for Running {
     }
 }
 
-async fn run(stores: &Arc<Stores>, address: &str) -> Running {
+pub(super) async fn run(stores: &Arc<Stores>, address: &str) -> Running {
     let (node, mut tasks) = (start_on(stores, address).await, JoinSet::new());
     let conditions = node.groups.conditions().clone();
     tasks.spawn(async move { conditions.lag.keep_sampling(async || ()).await });
