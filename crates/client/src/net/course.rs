@@ -31,6 +31,8 @@ struct State {
     relay: Option<Arc<Relay>>,
     /// Whether the next request may take another.
     is_open: bool,
+    /// Whether it then has no reason to keep to this one.
+    is_free: bool,
     /// Absent until it first takes a relay.
     number: Option<CourseNo>,
 }
@@ -64,7 +66,7 @@ impl State {
         if self.relay.as_ref().map(Arc::as_ptr) != relay.as_ref().map(Arc::as_ptr) {
             self.number = Some(CourseNo(COUNT.fetch_add(1, SeqCst)));
         }
-        (self.relay, self.is_open) = (relay, false);
+        (self.relay, self.is_open, self.is_free) = (relay, false, false);
     }
 }
 
@@ -85,6 +87,13 @@ impl Course {
     /// Has the next request go wherever is best by then.
     pub fn reconsider(&self) {
         lock(&self.state).is_open = true;
+    }
+
+    /// The same for a reader, which goes to the relay whose [share](super::shares) it is. A writer keeps to the last one's, since
+    /// the owner may be keeping a place for it there.
+    pub fn take_share(&self) {
+        let state = &mut *lock(&self.state);
+        (state.is_open, state.is_free) = (true, true);
     }
 
     /// Has the rest of the transaction go to the owner.
@@ -122,7 +131,8 @@ impl Course {
         if let Some(way) = kept.filter(|_| !state.is_open) {
             return Poll::Ready(Ok(way));
         }
-        let choice = relays.choose(network, state.relay.as_ref());
+        let due = state.is_free.then(|| relays.next_share()).flatten();
+        let choice = relays.choose(network, due.as_ref().or(state.relay.as_ref()));
         // A new owner waits only so long for the holder of a lock.
         if choice.is_pending() && !network.heartbeat.keeps_lock_in(self.route.id) && self.may_await_relays() {
             drop(state);

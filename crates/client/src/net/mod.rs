@@ -46,6 +46,7 @@ mod repeats;
 mod resolver;
 mod route;
 mod servers;
+mod shares;
 mod slow;
 mod socket;
 mod stack;

@@ -1,7 +1,7 @@
 //! Which of a database's relays a process uses.
 //!
 //! It ranks them by a hash of its own id, and uses the first two that are in different racks and have not failed. So processes
-//! spread evenly, and a relay that comes or goes moves only its own share. The owner is the last resort.
+//! spread evenly, and a relay that comes or goes moves only its own share. It sends [more](super::shares) to the quicker of the two. The owner is the last resort.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,6 +18,7 @@ use super::lineage::Proof;
 use super::link::Link;
 use super::relay::{Condition, Relay};
 use super::repeats::Repeats;
+use super::shares::Shares;
 use super::{Lineage, Network, SLICE, background};
 use crate::lock;
 
@@ -60,6 +61,7 @@ struct State {
     /// The list's edition, and when it was last heard.
     heard: Option<(u64, Instant)>,
     ranked: Vec<Arc<Relay>>,
+    shares: Shares,
 }
 
 impl Way {
@@ -92,7 +94,24 @@ impl Relays {
         ranked.sort_by_cached_key(|it| FixedState::default().hash_one((process.0, &it.listed.address)));
         self.put_owner_last(&mut ranked);
         self.has_any.store(!ranked.is_empty(), Relaxed);
-        *state = State { heard: Some((list.edition, Instant::now())), ranked };
+        state.shares.retain(|address| ranked.iter().any(|it| it.listed.address == address));
+        (state.heard, state.ranked) = (Some((list.edition, Instant::now())), ranked);
+    }
+
+    /// Notes how long a reader has waited to begin at a relay.
+    pub fn note_begin(&self, relay: &Relay, took: Duration) {
+        lock(&self.state).shares.note(&relay.listed.address, took);
+    }
+
+    /// The relay that is due the next reader. A database that has only two gets more before they are full.
+    pub fn next_share(&self) -> Option<Arc<Relay>> {
+        static NO_SHARES: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("TRY_NO_SHARES").is_some());
+        (self.has_any() && !*NO_SHARES).then_some(())?;
+        let State { ranked, shares, .. } = &mut *lock(&self.state);
+        let mut well = wanted(ranked).filter(|it| ranked.len() > 2 && it.condition() == Condition::Well);
+        let both = [well.next()?, well.next()?];
+        Some(both[shares.next(both.map(|it| &*it.listed.address))].clone())
     }
 
     /// A relay that takes the database over stays on the list for a moment. It is the first to serve again, so its processes would
@@ -124,7 +143,7 @@ impl Relays {
         lock(&self.state).ranked.iter().filter_map(|it| it.link()).collect()
     }
 
-    /// The best way for a connection that has last used `own`, or `None` for the owner. It is pending during a failover.
+    /// The best way for a connection that would rather use `own`, or `None` for the owner. It is pending during a failover.
     pub fn choose(self: &Arc<Self>, network: &Arc<Network>, own: Option<&Arc<Relay>>) -> Poll<Option<Way>> {
         if !self.has_any() {
             return Poll::Ready(None);

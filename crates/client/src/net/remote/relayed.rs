@@ -137,10 +137,17 @@ impl Remote {
                 Progress::Waiting if Instant::now() < until => {}
                 Progress::Responded(frame) if frame.message.is_ok() => {
                     repeats.note_read(call.sent.elapsed());
+                    self.note_begin(call);
                     return Progress::Responded(frame);
                 }
                 progress => return progress,
             }
+        }
+    }
+
+    fn note_begin(&self, call: &Call) {
+        if let (Some(via), Some(transaction::Request::Begin { .. })) = (&call.via, call.read.as_deref()) {
+            self.route.relays.note_begin(&via.relay, call.sent.elapsed());
         }
     }
 
@@ -186,6 +193,7 @@ impl Remote {
             Progress::Waiting => call.repeat = Some(repeat.into()),
             Progress::Responded(frame) if frame.message.is_ok() => {
                 call.via.iter().for_each(|it| it.relay.note(Condition::Slow));
+                self.note_begin(call);
                 repeat.read = call.read.take();
                 *call = repeat;
                 return Progress::Responded(frame);

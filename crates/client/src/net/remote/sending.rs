@@ -66,6 +66,7 @@ impl Remote {
             Request::Transaction(.., transaction::Request::Begin { at, .. }) if *at != At::Latest => {
                 self.course.turn_to_owner();
             }
+            _ if begins && read.is_some() => self.course.take_share(),
             _ if begins && self.claim.is_none() => self.course.reconsider(),
             _ => {}
         }

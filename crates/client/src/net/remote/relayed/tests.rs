@@ -13,6 +13,7 @@ use pagefold_protocol::placement::{ListedRelay, RelayList};
 use pagefold_protocol::transaction::{HeldLock, Snapshot};
 
 use super::*;
+use crate::net::course::Course;
 use crate::net::meeting::welcome_of;
 use crate::net::route::Route;
 use crate::net::{Credentials, Network};
@@ -244,4 +245,33 @@ fn answers_count_only_from_the_owner_that_has_been_shown_all_that_was_seen() {
     assert!(!settle(5, next) && settle(6, next));
     assert!(!lineage.accept(one, proof, Some(at(7))));
     assert!(lineage.accept(other, lineage.proof(other), Some(at(7))));
+}
+
+#[test]
+fn readers_go_mostly_to_the_quicker_relay_and_a_writer_stays_where_it_is() {
+    let servers = [1, 2, 3, OWNER.server.run].map(Server::start);
+    let Remote { network, route, course, .. } = &line_to(&servers[3], (0..3).zip(&servers));
+    let next = |prepare: fn(&Course)| {
+        prepare(course);
+        while course.poll_relay(network, &mut network.deadline()).is_pending() {}
+        course.current().map(|it| it.address.clone())
+    };
+    let quick = loop {
+        next(Course::reconsider);
+        match route.relays.next_share() {
+            Some(relay) => break relay,
+            None => route.relays.await_news(),
+        }
+    };
+    let mut others = std::iter::from_fn(|| route.relays.next_share());
+    let slow = others.find(|it| !Arc::ptr_eq(it, &quick)).unwrap();
+    route.relays.note_begin(&quick, Duration::from_millis(5));
+    route.relays.note_begin(&slow, Duration::from_millis(10));
+    let mut to_quick = 0;
+    for _ in 0..100 {
+        let readers = next(Course::take_share);
+        assert_eq!(next(Course::reconsider), readers);
+        to_quick += usize::from(readers.unwrap() == quick.listed.address);
+    }
+    assert!((79..=81).contains(&to_quick), "{to_quick}");
 }
