@@ -218,9 +218,15 @@ impl<'a> Team<'a> {
         };
         self.time(handovers, &staying(&posts));
         if is_timed(handovers, &self.entry) && !*NO_LOG && self.formed.elapsed().as_millis() % 2000 < 260 {
-            let speeds =
-                Vec::from_iter(servers.iter().map(|it| (&it.address, it.report.speed.map(|it| it as u32))));
-            tracing::info!(%database, delays_ms = ?self.paces.delays(), resting = ?self.paces.resting(), self.spare, ?speeds, "timed relays");
+            let speeds = Vec::from_iter(servers.iter().filter_map(|it| {
+                Some(format!("{}={}", crate::placement::host(&it.address), it.report.speed? as u32 / 100))
+            }));
+            tracing::info!(
+                delays = format!("{:?}", self.paces.delays()).replace(":7433", ""),
+                self.spare,
+                "timed relays"
+            );
+            tracing::info!(speeds = speeds.join(" "), "speeds");
         }
         posts.retain_mut(|post| self.follow(post, &attached, is_up(post)));
         self.resize(&mut posts, &attached, handovers, count, &servers);

@@ -3,7 +3,7 @@
 //! A writer keeps its locks and its id while its requests pass a relay, so the slowest relay sets the pace of all. One that takes
 //! much longer than the typical one *rests*: it stays attached, and clients are not told of it. An idle relay looks quicker than
 //! it is, so it is judged by its old delay until its rest is over, and each rest is longer than the last.
-//! journal/slow-relays-rest.md has the figures.
+//! journal/slow-relays.md has the figures.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,7 +18,7 @@ const PASSED_OVER: usize = 2;
 const SLOW: f32 = 1.5;
 const LEAST_EXCESS: f32 = 0.003;
 /// One that is so slow rests though the others have no room for its clients.
-const UNBEARABLE: f32 = 4.0;
+const UNBEARABLE: f32 = 8.0;
 /// A resting relay's delay counts so many times, or one near the limit would come and go.
 const RELUCTANCE: f32 = 1.2;
 /// No more than one in so many rests.

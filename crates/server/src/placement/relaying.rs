@@ -15,7 +15,7 @@ const HALF_FULL: f32 = 0.5;
 /// Requests queue noticeably from here on.
 const TOO_FULL: f32 = 0.7;
 /// A slow relay rests only if the typical one of the others is then no fuller.
-const FULLEST_FOR_A_REST: f32 = 0.85;
+const FULLEST_FOR_A_REST: f32 = 0.6;
 /// Relays are added or removed until they would be this full.
 const AIMED_AT: f32 = 0.4;
 /// Below this part of a machine, a database is not what fills that, and could do with less.

@@ -27,7 +27,7 @@ impl Team {
     fn new(seed: u64, fullness: f32, spread: f32) -> Self {
         let mut rng = Rng::with_seed(seed);
         let fullness = [(); RELAYS].map(|()| fullness * spread.powf(rng.f32() - 0.5));
-        let spare = RELAYS.saturating_sub((fullness.iter().sum::<f32>() / 0.85).ceil() as usize);
+        let spare = RELAYS.saturating_sub((fullness.iter().sum::<f32>() / 0.6).ceil() as usize);
         let lists = vec![Vec::new(); 2];
         Self { rng, paces: Paces::default(), steps: 0, fullness, stolen: [0.07; RELAYS], lists, spare }
     }
@@ -95,7 +95,7 @@ fn relays_that_are_alike_hardly_ever_rest_however_full_they_are() {
 /// Each host takes 50% for some 20 s in two minutes.
 #[test]
 fn rests_make_the_slowest_relay_quicker_if_the_others_have_room() {
-    for (fullness, most) in [(0.25, 0.8), (0.4, 0.8), (0.6, 1.15), (0.75, 1.15)] {
+    for (fullness, most) in [(0.25, 0.8), (0.4, 0.8), (0.6, 1.05), (0.75, 1.05)] {
         let run = |seed, may_rest| {
             let (mut team, mut hosts) = (Team::new(seed, fullness, 2.0), Rng::with_seed(seed + 100));
             let second = |_| {
