@@ -68,6 +68,8 @@ impl Scheduler {
         let finished = self.allocations.behind(id).filter(|other| self.is_committing(*other));
         let holds_up_crowd =
             finished.take(CROWD).count() == CROWD || self.are_lines_long() && self.has_line_for_lock(id);
-        holds_up_crowd && writer.losses == 0 && !has_much_to_lose && !self.ready.contains(&id)
+        // Those behind it would have to wait for the vacancies before it anyway.
+        let is_early = self.allocations.is_behind_spacing(id);
+        holds_up_crowd && !is_early && writer.losses == 0 && !has_much_to_lose && !self.ready.contains(&id)
     }
 }

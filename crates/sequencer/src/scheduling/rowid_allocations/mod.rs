@@ -356,6 +356,11 @@ impl RowidAllocations {
         self.lines_of(other).any(|line| line.ahead_of(other).any(|holder| holder == Some(writer)))
     }
 
+    /// Whether a vacancy that was left on purpose comes before one of a writer's allocations.
+    pub fn is_behind_spacing(&self, writer: WriterId) -> bool {
+        self.lines_of(writer).any(|line| line.is_behind_spacing(writer))
+    }
+
     /// Those who have earlier allocations in a table than a writer has, the nearest first.
     pub fn ahead_of(&self, writer: WriterId, table: PageNo) -> impl Iterator<Item = WriterId> {
         self.lines.get(&table).into_iter().flat_map(move |line| line.ahead_of(writer)).flatten()

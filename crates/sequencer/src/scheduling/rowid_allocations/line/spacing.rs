@@ -124,6 +124,11 @@ impl Line {
         }
     }
 
+    pub fn is_behind_spacing(&self, writer: WriterId) -> bool {
+        let mut ahead = self.slots.range(..self.place_of(writer).unwrap_or(0));
+        ahead.any(|slot| matches!(slot.holder, Holder::KeptUntil(_) | Holder::Vacant { left_by: None, .. }))
+    }
+
     /// Lets anybody take the places that have been kept for long enough.
     pub(super) fn give_up_kept_places(&mut self, now: Instant, news: &mut News) {
         for slot in &mut self.slots {
