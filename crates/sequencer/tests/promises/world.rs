@@ -10,21 +10,28 @@ use pagefold_sequencer::{Effects, Past, Proposal, Rewrite, Validator};
 const SIZE: usize = 512;
 
 /// Every version's pages.
-pub struct Versions(Vec<BTreeMap<u32, Page>>);
+pub struct Versions {
+    /// By its number and the version that wrote or freed it.
+    pages: BTreeMap<(u32, Version), Option<Page>>,
+    /// The pages that each version wrote or freed.
+    touched: Vec<PageSet>,
+}
 
 impl Versions {
     /// A database whose version 0 has these pages, from 2 on, and no others but page 1.
     pub fn new(pages: impl IntoIterator<Item = Page>, page_count: u32) -> (Self, Validator) {
-        let pages = (1..).zip([vec![0; SIZE].into()].into_iter().chain(pages)).collect();
+        let pages = [vec![0; SIZE].into()].into_iter().chain(pages);
+        let pages = (1..).zip(pages).map(|(number, page)| ((number, Version(0)), Some(page))).collect();
+        let versions = Self { pages, touched: vec![PageSet::new()] };
         let shape = Shape { page_size: page_size(), page_count, ..Shape::default() };
-        (Self(vec![pages]), Validator::new(Version(0), shape, PageSet::new(), Checksum::default()))
+        (versions, Validator::new(Version(0), shape, PageSet::new(), Checksum::default()))
     }
 
     pub fn append(&mut self, effects: &Effects) {
-        let mut pages = self.0[self.0.len() - 1].clone();
-        pages.retain(|page, _| !effects.freed.contains(*page));
-        pages.extend(effects.writes.iter().map(|write| (write.number.0, write.after.clone())));
-        self.0.push(pages);
+        let version = Version(self.touched.len() as u64);
+        self.pages.extend(effects.freed.iter().map(|page| ((page, version), None)));
+        self.pages.extend(effects.writes.iter().map(|it| ((it.number.0, version), Some(it.after.clone()))));
+        self.touched.push(effects.writes.iter().map(|it| it.number.0).chain(&effects.freed).collect());
     }
 
     /// What a concurrent writer would propose. A page that its snapshot lacks is a new one.
@@ -67,12 +74,13 @@ impl Versions {
 
 impl Past for Versions {
     fn page(&self, number: PageNo, version: Version) -> Option<Page> {
-        self.0.get(version.0 as usize)?.get(&number.0).cloned()
+        self.touched.get(version.0 as usize)?;
+        self.pages.range((number.0, Version(0))..=(number.0, version)).next_back()?.1.clone()
     }
 
     fn changed(&self, from: Version, to: Version) -> Option<PageSet> {
-        let (from, to) = (&self.0[from.0 as usize], &self.0[to.0 as usize]);
-        Some(from.keys().chain(to.keys()).filter(|page| from.get(page) != to.get(page)).collect())
+        let touched = self.touched[from.min(to).0 as usize..=from.max(to).0 as usize].iter().flatten();
+        Some(touched.filter(|page| self.page(PageNo(*page), from) != self.page(PageNo(*page), to)).collect())
     }
 }
 

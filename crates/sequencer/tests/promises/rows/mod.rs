@@ -8,6 +8,7 @@ mod intake;
 mod lines;
 mod locks;
 mod merges;
+mod model;
 mod ordered_ids;
 mod overload;
 mod precheck;
@@ -84,8 +85,9 @@ struct Database {
     checks_invariants: bool,
 }
 
+/// The lower half of a writer's number is its process's, and the upper half its connection's.
 fn id(writer: Writer) -> WriterId {
-    WriterId { link: writer.into(), handle: 0 }
+    WriterId { link: (writer & 0xffff).into(), handle: (writer >> 16) as _ }
 }
 
 impl Database {
