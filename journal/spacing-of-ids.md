@@ -1,0 +1,73 @@
+# Handing out exact ids out of turn
+
+**A line of ids now leaves vacancies on purpose, so that the writers who matter wait for few earlier ids.** In a model of two real cells, the most commits a second rise by a fifth and by a half. Ids stay exact, and validation is unchanged.
+
+## The problem
+
+The busiest database makes 204 / H commits a second, where H is the time for which a booking holds the busiest rows. On a cell of real machines H was 185 ms: 76 in its own two steps, 74 waiting for earlier ids, and 33 for the log.
+[The line was open](bugs/robbed-holders-stop-the-line.md) there. A commit simply waits for the slowest of some fifty earlier holders, and steps have a long tail. On a later cell that wait was 81 ms while three of 20 applications' machines were robbed, and 14 while one was.
+
+An id that has been seen can't be changed. So to wait for few, a writer must get an id that was set aside before the others took theirs. That is a vacancy, and one that nobody fills costs attempts.
+
+## The model
+
+`crates/sequencer/tests/promises/rows/model.rs` drives the real sequencer in virtual time, with relays, hosts that freeze, and log-normal steps. It has no processors, so a crowd costs it nothing.
+
+    cargo test -p pagefold-sequencer figures_of_cells -- --ignored --nocapture
+
+| case | fitted to | the model before these rules | the real cell |
+| --- | --- | --- | --- |
+| slow | all steps slow | 1,435 commits a second; own steps 62 ms; earlier ids 72 | 1,175 to 1,514; 76; 74 |
+| uneven | three robbed machines of 20 | 1,690 at most; at 1,400, earlier ids 70 to 80 ms and 1.6% lost | 1,828; 81 and 1.6% |
+| robbed | the stand-in on one machine, with 1,400 offered | 290 to 1,100 before the line was kept open | |
+
+The steps' tails were chosen to give those waits, so the match is no independent check. Figures are means of three seeds, which differ by up to a tenth, and by more in the last case.
+
+## What was built
+
+**Kept places.** Under a backlog about one booking in ten holds rows that three or more wait for. For each such *awaited* writer, the others leave 1.25 places, and an awaited writer takes the earliest.
+Those before it have by then had their ids for some 200 ms. A place goes to any newcomer once 1.5 holders stand behind it for each writer who waits for rows. So the rule grows with the backlog, and does nothing with fewer than eight waiters.
+
+**Leads.** A process whose last 16 steps took 1.5 times the line's median gets ids further ahead, by six times the difference and 0.3 s at most. Quicker writers fill the gap. An awaited writer takes no lead.
+
+**No passing behind a vacancy.** A silent holder behind such a vacancy holds nobody up yet, so it keeps its id.
+
+| the most commits a second (the busiest rows' wait for ids, ms) | slow | uneven | robbed | uneven at 1,400: median; p99, ms |
+| --- | --- | --- | --- | --- |
+| neither | 1,458 (77) | 1,687 (78) | 1,140 (67) | 103; 1,030 |
+| leads | 1,515 (73) | 2,094 (48) | 1,120 (62) | 85; 740 |
+| kept places | 1,721 (31) | 2,261 (37) | 1,137 (59) | 111; 820 |
+| both | 1,746 (25) | 2,513 (27) | 1,279 (43) | 84; 700 |
+| and no passing behind a vacancy | 1,800 (27) | 2,466 (28) | 1,279 (33) | 81; 650 |
+
+The last rule only saves attempts: 0.8 to 1.0% are lost, for 1.2 to 1.4%. With fewer writers or quicker steps nothing got worse: 60 threads on 5 resources made 434 for 423, 120 on 100 made 1,209 for 902, and 200 with steps of 2 ms made 12,757 for 12,735.
+
+**The cost** is that the others wait longer under a backlog, so the owner's mean wait for earlier ids rises. In the case of 60 threads, the median write went from about 85 to 130 ms. And if traffic stops at once, those behind the vacancies lose an attempt.
+
+## Where it is off
+
+Vacancies help only if any writer can fill them, and if those behind them can finish meanwhile. So a line has none if it has under eight holders, or an *upset* in 128 commits:
+
+- A commit takes another number of ids than the last.
+- A holder goes on to a second table's ids, or to a contended lock. It would get those only after the vacancies are filled.
+- A holder is dropped, as when a vacancy stays empty.
+
+Slowness is judged against the line's own writers. Against the database's, a table that only a slow process writes would have had nobody to fill its vacancies.
+
+## What was not kept
+
+| way | in the model |
+| --- | --- |
+| Passing stragglers sooner, and twice as many | 1,436 for 1,407 in the slow case, and 3.1% lost for 1.4%. The one who fills the vacancy needs a step of its own. Beside spacing it gained nothing either. |
+| Passing only those who hold up an awaited writer | 1,883 for 1,830 beside kept places, which is within the noise. The rule about vacancies saves as many attempts. |
+| A fixed number of places, kept for a fixed time | 1,780 to 1,840, as good as now. But the right numbers depend on the machines, and it delays writers when nobody waits. |
+| Keeping places for longer (2.5 holders for each waiter), or less long (1) | 1,605, since the intake fills, and 1,695, for 1,770. |
+| Not counting those who wait to commit against the intake | Up to 5% more, and twice the p99. A real owner also pays for a crowd. |
+| Calling a writer awaited if two stand right behind it in the graph of waits | It misses some, since waiters follow each other. They waited 42 ms for 25. |
+| Leads for awaited writers too | 2,258 for 2,485. |
+| A place for one named writer, kept when it gets its lock | Not tried. All behind it would wait for two of its steps, whereas any awaited writer can take a kept place. |
+| Ids in bursts | Not tried. A burst takes as long to drain as the wait that it is meant to avoid. |
+
+## What is left
+
+In the slow case H is now about 60 + 27 + 33 ms. So the aim of 60 ms can't be met in the line of ids: it needs fewer or shorter steps, and a quicker log. Most of the remaining wait is for other awaited writers on slow machines.
