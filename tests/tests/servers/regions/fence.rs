@@ -277,6 +277,8 @@ fn a_region_that_has_lost_its_commit_store_creates_no_name() {
     lose_commit_store(&mut source);
     assert_fails(&source.url, "create late", "pagefold recover");
     run(&source.url, "promote --forget-follower");
+    assert_fails(&source.url, "create late", "lacks all that it had");
+    run(&source.url, "drop shop --forever --yes");
     run(&source.url, "create late");
 }
 
