@@ -43,6 +43,39 @@ fn a_statement_that_has_been_seen_before_gets_its_pages_together() {
 }
 
 #[test]
+fn the_leaf_into_which_a_keys_entries_run_on_comes_too_but_only_if_it_is_often_read() {
+    let pagefold = Pagefold::serve();
+    let other = shop(&pagefold);
+    // Each owner's days fill a leaf and a half.
+    other.run(
+        "CREATE TABLE days(owner, day, body, PRIMARY KEY(owner, day)) WITHOUT ROWID;
+         WITH RECURSIVE each(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM each LIMIT 60000)
+         INSERT INTO days SELECT i / 100, i % 100, zeroblob(50) FROM each",
+    );
+    let costs = |process, first_query: &str, day: fn(i64) -> i64| {
+        let db = stranger(&pagefold, process, "");
+        let visit = |turns: Range<i64>| {
+            for turn in turns {
+                let (owner, day) = (turn * 7 % 600, day(turn));
+                other.run("UPDATE clock SET n = n + 1");
+                db.run(&format!(
+                    "BEGIN; {first_query} WHERE id = {owner};
+                     SELECT body FROM days WHERE owner = {owner} AND day = {day}; COMMIT"
+                ));
+            }
+        };
+        visit(0..40);
+        let mut round_trips = 0;
+        let pages = cost(&db, "cache_misses", || round_trips = cost(&db, "round_trips", || visit(40..80)));
+        (round_trips, pages)
+    };
+    let (round_trips, _) = costs(1, "SELECT n FROM owners", |turn| turn * 37 % 45);
+    assert!(round_trips <= 46, "{round_trips}");
+    let (_, pages) = costs(2, "SELECT body FROM owners", |_| 0);
+    assert!(pages <= 90, "{pages}");
+}
+
+#[test]
 fn a_writer_is_not_sent_the_upper_pages_again_of_a_table_that_an_index_leads_to() {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
     let (other, db) = (shop(&pagefold), stranger(&pagefold, 1, ""));

@@ -3,8 +3,10 @@
 //! Nothing is read from the schema or the SQL. A guess says that some of the values make a key in some tree,
 //! and is scored by whether that key leads to a leaf that was read. For a tree whose best guess has just
 //! failed, every single value is tried, and every way of making that guess one value longer.
+//!
+//! The entries that start with a key may run on into the next leaf. A guess also learns how often that one is read.
 
-use pagefold_format::btree::{DEEPEST, Node};
+use pagefold_format::btree::{DEEPEST, Kind, Node, Tree};
 use pagefold_format::row::Value;
 use pagefold_format::{Page, PageNo};
 
@@ -30,6 +32,9 @@ struct Guess {
     source: Source,
     hits: f32,
     tries: f32,
+    /// The same for the next leaf, of the tries in which a key's entries ran on into it.
+    next_hits: f32,
+    next_tries: f32,
 }
 
 /// Where the keys for a tree come from.
@@ -53,6 +58,21 @@ impl Guess {
     fn odds(&self) -> f32 {
         self.hits / (self.tries + 2.0)
     }
+
+    /// The same for the next leaf, weighted since that spares a round trip for the price of a page.
+    fn next_odds(&self) -> f32 {
+        KEYS_FOR_A_HIT * self.next_hits / (self.next_tries + 2.0)
+    }
+
+    fn learn(&mut self, trial: Self) {
+        let add = |old: &mut f32, new| *old = *old * (1.0 - 1.0 / MEMORY) + new;
+        add(&mut self.hits, trial.hits);
+        add(&mut self.tries, trial.tries);
+        if trial.next_tries > 0.0 {
+            add(&mut self.next_hits, trial.next_hits);
+            add(&mut self.next_tries, trial.next_tries);
+        }
+    }
 }
 
 impl KeyModel {
@@ -61,19 +81,23 @@ impl KeyModel {
         self.guesses.first().map_or(0.0, Guess::odds)
     }
 
-    /// Searches for each key that has at least these odds. `found` is told its tree, its odds and the end.
+    /// Searches for each key that has at least these odds, and if it `runs_on` for the leaf after. `found` is told its tree, its
+    /// odds and the end.
     pub fn foresee(
         &self,
         values: &[Value<'_>],
-        least_odds: f32,
+        (least_odds, runs_on): (f32, bool),
         at_hand: AtHand<'_>,
         mut found: impl FnMut(PageNo, f32, &[Value<'_>], End),
     ) {
         for guess in self.guesses.iter().take_while(|guess| guess.odds() >= least_odds) {
             if self.best(guess.tree).is_some_and(|best| best.source == guess.source) {
                 self.each_key(&guess.source, values, at_hand, &mut |key| {
-                    if let Some(end) = search(guess.tree, key, at_hand) {
-                        found(guess.tree, guess.odds(), key, end);
+                    let Some((end, next)) = search(guess.tree, key, at_hand) else { return };
+                    found(guess.tree, guess.odds(), key, end);
+                    let next = next.filter(|_| runs_on && guess.next_odds() >= least_odds);
+                    if let Some((end, _)) = next.and_then(|next| search(next, key, at_hand)) {
+                        found(guess.tree, guess.next_odds(), key, end);
                     }
                 });
             }
@@ -92,10 +116,7 @@ impl KeyModel {
         for guess in &mut guesses {
             // In a tree of one page every key is right.
             if read(guess.tree).is_none() || trees.contains(&guess.tree) {
-                let (trial, kept) =
-                    (self.try_out(guess.tree, &guess.source, values, read), 1.0 - 1.0 / MEMORY);
-                (guess.hits, guess.tries) =
-                    (guess.hits * kept + trial.hits, guess.tries * kept + trial.tries);
+                guess.learn(self.try_out(guess.tree, &guess.source, values, read));
             }
         }
         for &tree in trees {
@@ -122,16 +143,22 @@ impl KeyModel {
 
     /// A guess with the score of this one transaction.
     fn try_out(&self, tree: PageNo, source: &Source, values: &[Value<'_>], read: AtHand<'_>) -> Guess {
-        let (mut hits, mut keys) = (0.0, 0.0_f32);
+        let (mut hits, mut keys, mut next_hits, mut next_tries) = (0.0, 0.0_f32, 0.0, 0.0);
+        let is_hit = |found: &Option<_>| f32::from(matches!(found, Some((End::Leaf(..), _))));
         self.each_key(source, values, read, &mut |key| {
-            hits += f32::from(matches!(search(tree, key, read), Some(End::Leaf(..))));
-            keys += 1.0;
+            let found = search(tree, key, read);
+            (hits, keys) = (hits + is_hit(&found), keys + 1.0);
+            if let Some((_, Some(next))) = found {
+                (next_hits, next_tries) = (is_hit(&search(next, key, read)), 1.0);
+            }
         });
         Guess {
             tree,
             source: source.clone(),
             hits: (KEYS_FOR_A_HIT * hits / keys.max(1.0)).min(1.0),
             tries: keys.min(1.0),
+            next_hits,
+            next_tries,
         }
     }
 
@@ -147,7 +174,7 @@ impl KeyModel {
             Source::Entries(index) => {
                 let Source::Values(places) = &self.best(*index)?.source else { return None };
                 let key = pick(values, places)?;
-                let End::Leaf(number, page) = search(*index, &key, at_hand)? else { return None };
+                let (End::Leaf(number, page), _) = search(*index, &key, at_hand)? else { return None };
                 Node::guess(number, &page).rowids(&key).for_each(|rowid| visit(&[rowid]));
             }
         }
@@ -173,15 +200,21 @@ fn pick<'a>(values: &[Value<'a>], places: &[usize]) -> Option<Vec<Value<'a>>> {
 }
 
 /// Goes down to the first leaf that could hold a key. `None` if the tree is malformed.
-fn search(root: PageNo, key: &[Value<'_>], at_hand: AtHand<'_>) -> Option<End> {
-    let mut number = root;
+///
+/// If the key's entries are seen to run on beyond the end, it also gives the page under which they do.
+fn search(root: PageNo, key: &[Value<'_>], at_hand: AtHand<'_>) -> Option<(End, Option<PageNo>)> {
+    let (mut number, mut next) = (root, None);
     for _ in 0..DEEPEST {
-        let Some(page) = at_hand(number) else { return Some(End::Missing(number)) };
+        let Some(page) = at_hand(number) else { return Some((End::Missing(number), next)) };
         let node = Node::guess(number, &page);
         if !node.is_interior() {
-            return Some(End::Leaf(number, page));
+            return Some((End::Leaf(number, page), next));
         }
-        number = node.child(node.seek(key)?)?;
+        let place = node.seek(key)?;
+        if place < node.cell_count() && node.kind() == Kind::Interior(Tree::Index) {
+            next = node.row(place).filter(|it| it.place(key).is_eq()).and_then(|_| node.child(place + 1));
+        }
+        number = node.child(place)?;
     }
     None
 }
