@@ -9,7 +9,7 @@ use pagefold_protocol::{OVERLOAD_IS_REPEATED, Refusal, Response};
 
 /// A call causes a probe once the server has said nothing for this long, or once the call is this old whatever the server
 /// has told others. It may have lost its store.
-const QUIET: Duration = Duration::from_millis(35);
+pub const QUIET: Duration = Duration::from_millis(35);
 const OLD: Duration = Duration::from_millis(300);
 /// The pause between two probes doubles from the first of these to the second. A slow server gets up to the third.
 const PAUSES: [Duration; 3] = [Duration::from_millis(50), Duration::from_millis(200), Duration::from_secs(1)];

@@ -26,9 +26,6 @@ use crate::lock;
 
 const MOST_PENDING_READS: usize = 64;
 
-/// The longest that a read blocks on a link to a relay, so that a silence of a few milliseconds is noticed.
-const SHORT_SLICE: Duration = Duration::from_millis(3);
-
 /// TCP retransmits ever more rarely, so after a partition a new connection is quicker than one that has been silent for this long.
 const RECONNECT_AFTER: Duration = Duration::from_secs(5);
 
@@ -50,6 +47,7 @@ pub struct Link {
     broken: AtomicBool,
     /// Whether any list of relays has yet to be taken.
     has_relay_lists: AtomicBool,
+    is_always_punctual: AtomicBool,
 }
 
 struct State {
@@ -94,8 +92,18 @@ impl Link {
             relay_lists: BTreeMap::new(),
             failure: None,
         };
-        let (state, (broken, has_relay_lists)) = (Mutex::new(state), Default::default());
-        Self { address: address.into(), version, identity, token, wire, state, broken, has_relay_lists }
+        let (state, (broken, has_relay_lists, is_always_punctual)) = (Mutex::new(state), Default::default());
+        Self {
+            address: address.into(),
+            version,
+            identity,
+            token,
+            wire,
+            state,
+            broken,
+            has_relay_lists,
+            is_always_punctual,
+        }
     }
 
     pub fn is_broken(&self) -> bool {
@@ -126,9 +134,9 @@ impl Link {
         list
     }
 
-    /// Has a wait end within a few milliseconds of its time.
-    pub fn wake_often(&self) {
-        self.wire.set_slice(SHORT_SLICE);
+    /// Has every wait end on time, so that a relay's silence of a few milliseconds is noticed.
+    pub fn be_punctual(&self) {
+        self.is_always_punctual.store(true, Ordering::Relaxed);
     }
 
     /// How many requests are under way.
@@ -245,6 +253,7 @@ impl Link {
         until: Instant,
         is_punctual: bool,
     ) -> Result<Option<Frame<Response>>, String> {
+        let is_punctual = is_punctual || self.is_always_punctual.load(Ordering::Relaxed);
         self.wait_for(id, until, is_punctual, |state| state.take(id))
     }
 

@@ -114,7 +114,7 @@ impl Relay {
                 _ => return Condition::Down,
             }
         };
-        link.wake_often();
+        link.be_punctual();
         lock(&self.state).link = Arc::downgrade(&link);
         let (seen, detached) = (lineage.unproven(&link), || Condition::Detached(Instant::now()));
         let request = match seen.clone() {

@@ -115,11 +115,6 @@ impl Wire {
         Ok(count > 0)
     }
 
-    /// Has a read block for no longer than this. If that fails, so will the read.
-    pub fn set_slice(&self, slice: Duration) {
-        _ = self.socket.get().and_then(|socket| socket.set_read_timeout(Some(slice)));
-    }
-
     /// Stays awake until there is something to read, or for `limit`.
     pub fn watch(&self, limit: Duration) {
         let start = Instant::now();

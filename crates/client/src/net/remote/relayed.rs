@@ -8,6 +8,7 @@ use super::reservation::Reservation;
 use super::{Outcome, Remote, Retry};
 use crate::net::SLICE;
 use crate::net::call::{Call, Progress};
+use crate::net::health::QUIET;
 use crate::net::relay::Condition;
 use crate::net::relays::{Via, Way};
 
@@ -91,7 +92,12 @@ impl Remote {
 
     /// Gives up on a relay sooner than on an owner, if another is at hand. Other writers may be waiting for this one's turn to end.
     fn wait_for_step(&self, call: &mut Call, slice: Duration) -> Progress {
-        let (progress, relays) = (call.wait(slice.min(WRITERS_SILENCE / 3)), &self.route.relays);
+        // Thousands may stand in line, so each looks up often only while a probe is unanswered.
+        let until_probe = match call.link.silence() {
+            Duration::ZERO => QUIET.checked_sub(call.sent.max(call.link.heard()).elapsed()).unwrap_or(slice),
+            _ => Duration::ZERO,
+        };
+        let (progress, relays) = (call.wait(slice.min(until_probe.max(WRITERS_SILENCE / 3))), &self.route.relays);
         let is_silent = || call.link.silence() > WRITERS_SILENCE.max(2 * relays.repeats.wait());
         if matches!(progress, Progress::Waiting)
             && is_silent()
