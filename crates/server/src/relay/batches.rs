@@ -18,6 +18,7 @@ pub struct Batches<R> {
     frames: Vec<u8>,
     /// Whether somebody waits for one of those, and when the first came that nobody does.
     is_awaited: bool,
+    has_commit: bool,
     unawaited_since: Option<Instant>,
     /// They have come since the last question left, so its answer is no good to them.
     unasked: Vec<R>,
@@ -46,6 +47,7 @@ impl<R> Batches<R> {
             unasked,
             unsettled,
             asked,
+            has_commit: false,
             is_question_due: false,
             last_asked: now,
             last_sent: now,
@@ -57,6 +59,12 @@ impl<R> Batches<R> {
     pub fn push(&mut self, frame: &[u8]) {
         self.frames.extend_from_slice(frame);
         self.is_awaited = true;
+    }
+
+    /// The same for a commit, for which all who hold later ids may be waiting.
+    pub fn push_commit(&mut self, frame: &[u8]) {
+        self.push(frame);
+        self.has_commit = true;
     }
 
     /// The same for one that nobody waits for. In a batch of its own it would make the next request wait for a whole gap.
@@ -91,7 +99,7 @@ impl<R> Batches<R> {
             self.asked.push_back(Question { readers, waited: Duration::ZERO });
             (self.is_question_due, self.last_asked) = (false, now);
         }
-        (self.last_sent, self.is_awaited, self.unawaited_since) = (now, false, None);
+        (self.last_sent, self.is_awaited, self.has_commit, self.unawaited_since) = (now, false, false, None);
         Some(std::mem::take(&mut self.frames))
     }
 
@@ -115,14 +123,15 @@ impl<R> Batches<R> {
     }
 
     /// Each packet costs an owner about the same, whether or not it has time to read it. So one that is slow to answer gets fewer.
-    /// journal/packets.md has the figures.
+    /// A commit waits half as long. journal/packets.md has the figures.
     fn current_gap(&self) -> Duration {
         static TRY_GAP: std::sync::LazyLock<Option<String>> =
             std::sync::LazyLock::new(|| std::env::var("TRY_GAP").ok());
         match TRY_GAP.as_deref() {
             Some("fixed") => self.gap,
-            Some("wide") => self.gap * (self.asked.len() as u32 + 1),
-            _ => self.gap * self.asked.len().max(1) as u32,
+            Some("narrow") => self.gap * self.asked.len().max(1) as u32,
+            _ if self.has_commit => self.gap * self.asked.len().div_ceil(2).max(1) as u32,
+            _ => self.gap * (self.asked.len() as u32 + 1),
         }
     }
 
@@ -161,17 +170,19 @@ mod tests {
     }
 
     #[test]
-    fn the_gap_widens_while_questions_are_open() {
+    fn the_gap_widens_while_questions_are_open_and_less_for_a_commit() {
         let (mut now, gap) = (Instant::now(), Duration::from_millis(3));
         let mut batches = Batches { gap, ..Batches::new(now) };
-        for gaps in [1, 1, 2, 3] {
+        for gaps in [1, 2, 3, 4] {
             batches.hold((), None);
             now += gaps * gap - TIMER_LAG;
             assert_eq!(batches.due(), Some(now));
             batches.take(now).unwrap();
         }
-        batches.push(b"commit");
-        assert_eq!(batches.due(), Some(now + 4 * gap - TIMER_LAG));
+        batches.push(b"step");
+        assert_eq!(batches.due(), Some(now + 5 * gap - TIMER_LAG));
+        batches.push_commit(b"commit");
+        assert_eq!(batches.due(), Some(now + 2 * gap - TIMER_LAG));
         while batches.answer().is_some() {}
         assert_eq!(batches.due(), Some(now + gap - TIMER_LAG));
     }

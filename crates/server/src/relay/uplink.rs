@@ -215,6 +215,7 @@ impl Uplink {
         }
         let (client, id) = (forwarded.client.number, state.new_id());
         match frame::encode(frame::ONE_WAY, &Up::Request { client, id, request, precheck }) {
+            Ok(frame) if matches!(forwarded.kept, Kept::Commit(..)) => state.batches.push_commit(&frame),
             Ok(frame) => state.batches.push(&frame),
             Err(error) => return forwarded.reply.refuse(Refusal::Invalid(error.to_string())),
         }

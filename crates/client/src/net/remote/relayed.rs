@@ -97,7 +97,8 @@ impl Remote {
             Duration::ZERO => QUIET.checked_sub(call.sent.max(call.link.heard()).elapsed()).unwrap_or(slice),
             _ => Duration::ZERO,
         };
-        let (progress, relays) = (call.wait(slice.min(until_probe.max(WRITERS_SILENCE / 3))), &self.route.relays);
+        let (progress, relays) =
+            (call.wait(slice.min(until_probe.max(WRITERS_SILENCE / 3))), &self.route.relays);
         let is_silent = || call.link.silence() > WRITERS_SILENCE.max(2 * relays.repeats.wait());
         if matches!(progress, Progress::Waiting)
             && is_silent()
