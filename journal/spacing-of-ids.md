@@ -44,6 +44,27 @@ The last rule only saves attempts: 0.8 to 1.0% are lost, for 1.2 to 1.4%. With f
 
 **The cost** is that the others wait longer under a backlog, so the owner's mean wait for earlier ids rises. In the case of 60 threads, the median write went from about 85 to 130 ms. And if traffic stops at once, those behind the vacancies lose an attempt.
 
+## On a real cell
+
+**Kept places alone gained nothing there, since the intake was the next wall.** These are single runs of 20 s with leads on, on one owner, with 8,850 transactions a second offered to its database.
+
+| | commits a second | mean ms for earlier ids | so many wait to commit | so many wait for rows or ids | ms to be admitted |
+| --- | --: | --: | --: | --: | --: |
+| no kept places | 1,396 | 89 | 124 | 153 | 52 |
+| kept places | 1,386 | 108 | 150 | 92 | 74 |
+
+The lines for rows did shrink. But the intake's limit falls while 128 writers wait, and it counted commits that wait for earlier ids. So the rate could not pass 128 divided by that wait, which kept places lengthen.
+I had tried not counting them and dropped it, since it gave 5% in the cases above. With that cell's longer steps (a median of 24 ms, with a sigma of 0.9) the model shows the wall:
+
+| the model | the most commits a second | with 1,450 offered: commits; median; p99, ms |
+| --- | --- | --- |
+| leads only | 1,193, 1,129, 1,142 | 1,211; 1,490; 5,900 |
+| with kept places | 1,441, 1,397, 1,376 | 1,366; 700; 3,200 |
+| with such commits not counted | 1,233, 1,251, 1,199 | 1,334; 290; 4,400 |
+| with both | 1,597, 1,545, 1,241 | 1,447; 255; 2,300 |
+
+So the first 512 of them now don't count. The cost is a longer line for the busiest rows in overload, where the p99 doubles.
+
 ## Where it is off
 
 Vacancies help only if any writer can fill them, and if those behind them can finish meanwhile. So a line has none if it has under eight holders, or an *upset* in 128 commits:
@@ -62,7 +83,6 @@ Slowness is judged against the line's own writers. Against the database's, a tab
 | Passing only those who hold up an awaited writer | 1,883 for 1,830 beside kept places, which is within the noise. The rule about vacancies saves as many attempts. |
 | A fixed number of places, kept for a fixed time | 1,780 to 1,840, as good as now. But the right numbers depend on the machines, and it delays writers when nobody waits. |
 | Keeping places for longer (2.5 holders for each waiter), or less long (1) | 1,605, since the intake fills, and 1,695, for 1,770. |
-| Not counting those who wait to commit against the intake | Up to 5% more, and twice the p99. A real owner also pays for a crowd. |
 | Calling a writer awaited if two stand right behind it in the graph of waits | It misses some, since waiters follow each other. They waited 42 ms for 25. |
 | Leads for awaited writers too | 2,258 for 2,485. |
 | A place for one named writer, kept when it gets its lock | Not tried. All behind it would wait for two of its steps, whereas any awaited writer can take a kept place. |

@@ -8,18 +8,23 @@
 //!
 //! Nor must the line for a busy row. Those in it who hold nothing harm nobody, so some of them wait *aside*, and take no
 //! places (journal/busy-rows.md).
+//!
+//! Commits that wait for earlier ids are no line in this sense, up to a number. They all wait for the same few holders, so fewer of them would not wait
+//! much less, and their number only follows the rate (journal/spacing-of-ids.md).
 
 use std::time::Instant;
 
 use super::Scheduler;
-use super::tuning::intake::{LONG_LINES, LOWEST_LIMIT, MOST_ASIDE, ROOM_IN_A_TICK, STANDSTILL};
+use super::tuning::intake::{
+    LONG_LINES, LOWEST_LIMIT, MOST_ASIDE, MOST_FINISHED, ROOM_IN_A_TICK, STANDSTILL,
+};
 use super::writer::{Place, State, Wait};
 
 #[derive(Default)]
 pub struct Intake {
     /// How far the limit is above the lowest.
     extra: usize,
-    /// As of the last tick, those who wait for permits, rows, pages or ids, and those who wait for a tree or the database.
+    /// As of the last tick, those who wait for permits, rows, pages or an allocation of ids, and those who wait for a tree or the database.
     in_line: usize,
     outside: usize,
     /// Those who wait aside. They are in neither count.
@@ -44,6 +49,7 @@ impl Scheduler {
             *extra = beyond.max(*extra);
         }
         (*in_line, *outside, *aside) = (0, 0, 0);
+        let mut finished = 0;
         for writer in self.writers.values() {
             let State::Waiting { at, .. } = writer.state else { continue };
             match at {
@@ -54,6 +60,13 @@ impl Scheduler {
                 }
                 Place::Behind(_, Wait::Database | Wait::Tree(_) | Wait::Protected(_) | Wait::Reservation) => {
                     *outside += 1
+                }
+                Place::Behind(_, Wait::RowidAllocation(_)) | Place::ReleasedAllocation
+                    if writer.is_committing()
+                        && finished < MOST_FINISHED
+                        && !super::trials::is_on("TRY_COUNT_COMMITS") =>
+                {
+                    finished += 1
                 }
                 Place::Behind(..) | Place::ConcurrencyLimit(_) | Place::ReleasedAllocation => *in_line += 1,
                 Place::Log | Place::Tick => {}

@@ -85,10 +85,12 @@ pub mod intake {
     use super::Duration;
 
     pub const LOWEST_LIMIT: usize = 256;
-    /// The limit falls while this many wait for permits, rows, pages or ids.
+    /// The limit falls while this many wait for permits, rows, pages or an allocation of ids.
     pub const LONG_LINES: usize = 128;
     /// So many more may wait for rows while they hold nothing. A longer line outlasts the usual busy timeout.
     pub const MOST_ASIDE: usize = 128;
+    /// And so many commits may wait for earlier ids. Each request costs the owner a pass over that line.
+    pub const MOST_FINISHED: usize = 512;
     /// Once none of those has committed for this long, each tick makes room for a few more.
     pub const STANDSTILL: Duration = Duration::from_millis(500);
     pub const ROOM_IN_A_TICK: usize = 4;

@@ -1,5 +1,7 @@
 //! When a database takes in no more writers.
 
+use std::collections::VecDeque;
+
 use super::*;
 
 /// So many writers have begun, after enough commits for each to get a permit.
@@ -63,4 +65,33 @@ fn a_line_that_stands_keeps_nobody_out_unless_it_waits_for_the_log() {
 fn some_who_wait_for_a_row_and_hold_nothing_keep_nobody_out() {
     let is_full = |length| queue(with_permits(length), length).sequencer.is_full();
     assert_eq!([380, 390].map(is_full), [false, true]);
+}
+
+#[test]
+fn commits_that_wait_for_earlier_ids_keep_nobody_out() {
+    let mut db = Database { checks_invariants: false, ..Database::with(1..=1) };
+    let (mut writers, mut asking, mut slow) = (1.., VecDeque::new(), VecDeque::new());
+    // One comes in each millisecond, and every twentieth takes 400 of them.
+    for now in 0..6000 {
+        if let Some(writer) = (!db.sequencer.is_full()).then(|| writers.next()).flatten() {
+            db.begin(writer, false);
+            db.allocation(writer, ORDERS, AllocationKind::InOrder, Some(1));
+            asking.push_back(writer);
+        }
+        while let Some((writer, After(max_rowid))) = asking.front().map(|it| (*it, db.outcome(*it))) {
+            asking.pop_front();
+            match writer % 20 == 0 {
+                true => slow.push_back((now + 400, writer, max_rowid)),
+                false => _ = db.commit(writer, insert(ORDERS, max_rowid)),
+            }
+        }
+        if let Some((_, writer, max_rowid)) = slow.pop_front_if(|(due, ..)| *due <= now) {
+            db.commit(writer, insert(ORDERS, max_rowid));
+        }
+        db.flush();
+        db.outcomes.retain(|_, outcome| *outcome != Committed);
+        db.pass(STEP);
+    }
+    let holders = db.sequencer.gauges().allocation_holders;
+    assert!(holders > 350, "{holders}");
 }
