@@ -134,20 +134,19 @@ async fn send(member: Arc<Channel>, batch: Vec<Waiting>) {
         merged.success.extend(request.success);
     }
     let mut outcome = match member.call_within(CALL_LIMIT, &merged).await {
-        Ok(answer) if answer.responses.len() == merged.success.len() => {
-            Ok((answer.header, answer.responses.into_iter()))
-        }
+        Ok(answer) if answer.responses.len() == merged.success.len() => Ok((answer.header, answer.responses)),
         Ok(_) => Err(Failure::InDoubt("the answer was cut short".into())),
         // That may be the fault of one of them, or of their number.
         Err(Failure::Rejected(why)) => Err(Failure::NotSent(why)),
         Err(failure) => Err(failure),
     };
-    for (count, reply) in replies {
+    // The last to come is answered first. If any is pressing, it has started the call.
+    for (count, reply) in replies.into_iter().rev() {
         _ = reply.send(match &mut outcome {
             Ok((header, responses)) => Ok(TxnResponse {
                 header: *header,
                 succeeded: true,
-                responses: responses.take(count).collect(),
+                responses: responses.split_off(responses.len() - count),
             }),
             Err(failure) => Err(failure.clone()),
         });
