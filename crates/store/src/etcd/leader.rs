@@ -231,7 +231,7 @@ impl Leader {
     /// Ends, with the reason, when a call on this route is no longer worth waiting for.
     async fn hopeless(&self, route: Route) -> &'static str {
         sleep(self.late_after.current().max(self.pause.current())).await;
-        let mut reports = self.reports(&self.doubt, Some(route.view));
+        let mut reports = self.reports(&self.doubt, Some(route));
         let (mut heard, has_funnel) = (Instant::now(), self.members[route.member].entrance.is_some());
         let limit = if has_funnel { SILENCE_LIMIT + HOLD / 2 } else { SILENCE_LIMIT };
         while let Ok(Some((member, report))) =
@@ -246,8 +246,8 @@ impl Leader {
         "it has gone silent"
     }
 
-    /// Joins the survey that is under way, or starts one. Funnels hold that up for as long as their members have the `known` view.
-    fn reports(&self, slot: &Mutex<Weak<Survey>>, known: Option<View>) -> Reports {
+    /// Joins the survey that is under way, or starts one. Funnels hold that up for as long as their members have the view of the `doubted` route.
+    fn reports(&self, slot: &Mutex<Weak<Survey>>, doubted: Option<Route>) -> Reports {
         let mut current = slot.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(survey) = current.upgrade() {
             return Reports { receiver: survey.reports.resubscribe(), _survey: survey };
@@ -257,7 +257,9 @@ impl Leader {
         for (member, channel) in self.members.iter().enumerate() {
             let (channel, kinship, proven) =
                 (channel.clone(), self.kinship.clone(), self.proven[member].clone());
-            let asker = Asker { member, channel, kinship, proven, known };
+            let (known, is_patient) =
+                (doubted.map(|it| it.view), doubted.is_some_and(|it| it.member != member));
+            let asker = Asker { member, channel, kinship, proven, known, is_patient };
             askers.spawn(asker.keep_asking(self.pause.clone(), sender.clone()));
         }
         let survey = Arc::new(Survey { reports: receiver.resubscribe(), _askers: askers });
@@ -277,11 +279,13 @@ struct Asker {
     proven: Arc<AtomicU64>,
     /// What a funnel need not tell at once. After any other answer than a funnel's there is none.
     known: Option<View>,
+    /// Only the member that has the late calls must show that it is alive, until the view changes.
+    is_patient: bool,
 }
 
 impl Asker {
     async fn keep_asking(mut self, least_pause: Arc<Backoff>, reports: broadcast::Sender<Report>) {
-        let mut pause = FIRST_POLL;
+        let (mut pause, mut absence) = (FIRST_POLL, Duration::ZERO);
         loop {
             let (asked, may_be_held) = (Instant::now(), self.known.is_some());
             let report = self.ask().await;
@@ -290,11 +294,14 @@ impl Asker {
             if still_leads || report.is_ok() && !was_held && asked.elapsed() > SUSPICION {
                 least_pause.double();
             }
+            // The others tell of a leader. A member that is down need not be dialled by all servers fifty times a second.
+            let is_down = report.is_err() && self.channel.entrance.is_some();
+            absence = if is_down { (absence * 2).clamp(LAST_POLL, LONGEST_POLL) } else { Duration::ZERO };
             if reports.send((self.member, report.map_err(|why| why.to_string()))).is_err() {
                 return;
             }
             if self.known.is_none() {
-                sleep(pause.max(least_pause.current())).await;
+                sleep(pause.max(absence).max(least_pause.current())).await;
                 pause = LAST_POLL.min(pause + pause / 16);
             }
         }
@@ -303,11 +310,16 @@ impl Asker {
     async fn ask(&mut self) -> Result<Option<Route>, Failure> {
         let (proven, known) = (self.proven.load(SeqCst), self.known.take());
         if self.channel.is_connected_by(proven)
-            && let Some(sighting) = self.channel.sight(Look { known, ..Look::default() }).await.transpose()?
+            && let Some(sighting) = self
+                .channel
+                .sight(Look { known, is_patient: self.is_patient, ..Look::default() })
+                .await
+                .transpose()?
         {
             let status = sighting.status.ok_or(Failure::NotSent(sighting.trouble))?;
             let route = self.route_in(&status, proven)?;
             self.known = Some(View::from(&status));
+            self.is_patient &= self.known == known;
             return Ok(route.filter(|_| self.channel.is_connected_by(proven)));
         }
         // Its connection is best made before it is needed.

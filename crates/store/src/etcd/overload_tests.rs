@@ -32,6 +32,7 @@ struct SlowMember {
     pages: AtomicUsize,
     reads: AtomicUsize,
     read_takes_longer: AtomicBool,
+    hangs_up: AtomicBool,
     term: AtomicU64,
     started: AtomicU64,
     restarted: tokio::sync::Notify,
@@ -58,7 +59,9 @@ impl SlowMember {
     async fn serve(self: Arc<Self>, number: usize, mut socket: TcpStream) -> Option<()> {
         let mut request = [0; 256];
         let length = socket.peek(&mut request).await.ok()?;
-        if request.starts_with(b"GET") {
+        if self.hangs_up.load(SeqCst) {
+            return None;
+        } else if request.starts_with(b"GET") {
             self.pages.fetch_add(1, SeqCst);
             socket.read_exact(&mut request[..length]).await.ok()?;
             let started = self.started.load(SeqCst);
@@ -212,6 +215,21 @@ async fn late_calls_of_many_servers_share_their_questions() {
     read(1).await;
     let (questions, seconds) = (member.questions.load(SeqCst) - before, began.elapsed().as_secs() as usize);
     assert!(questions < SERVERS * seconds, "{questions} questions in {seconds} s");
+}
+
+#[tokio::test]
+async fn a_member_that_is_down_is_dialled_ever_less_often() {
+    let (member, url) = SlowMember::start().await;
+    let etcd = Etcd::with_funnels(&url, &funnel_for(&url).await, &Credentials::default()).unwrap();
+    while etcd.get("key".into()).await.is_err() {}
+    member.hangs_up.store(true, SeqCst);
+    member.restarted.notify_waiters();
+    let (before, began) = (member.connections.load(SeqCst), Instant::now());
+    for _ in 0..3 {
+        assert!(etcd.get("key".into()).await.is_err());
+    }
+    let (dials, seconds) = (member.connections.load(SeqCst) - before, began.elapsed().as_secs() as usize);
+    assert!(dials <= 10 + 4 * seconds, "{dials} dials in {seconds} s");
 }
 
 #[tokio::test]
