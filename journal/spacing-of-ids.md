@@ -65,6 +65,9 @@ I had tried not counting them and dropped it, since it gave 5% in the cases abov
 
 So the first 512 of them now don't count. The cost is a longer line for the busiest rows in overload, where the p99 doubles.
 
+The odd run of 1,241 led to one more rule. While a line stood at a vacancy, a full intake kept out those who could have filled it. Holders were then dropped, which turned the spacing off.
+Now each tick lets four more in while a vacancy is overdue. In eight runs that took the drops from 136 to none, and the worst run from 1,334 commits a second to 1,440. The mean rose by 3%, which is within the noise.
+
 ## Where it is off
 
 Vacancies help only if any writer can fill them, and if those behind them can finish meanwhile. So a line has none if it has under eight holders, or an *upset* in 128 commits:

@@ -39,13 +39,15 @@ impl Scheduler {
         self.taken_in() >= LOWEST_LIMIT + self.intake.extra
     }
 
-    /// Counts those who wait, and makes room for a few more if their lines stand still.
+    /// Counts those who wait, and makes room for a few more if their lines stand still or need them.
     pub(super) fn watch_intake(&mut self, now: Instant) {
         // No line can move while the log is slow, and that is when a crowd gathers.
+        // A line of ids that stands at a vacancy lets nobody out, and only a newcomer can fill that.
+        let lacks_newcomers = self.allocations.has_overdue_vacancy(now);
         let now = self.last_commit.filter(|_| !self.at_log.is_empty()).unwrap_or(now);
         let beyond = (self.taken_in() + ROOM_IN_A_TICK).saturating_sub(LOWEST_LIMIT);
         let Intake { extra, in_line, outside, aside, moved } = &mut self.intake;
-        if moved.is_none_or(|moved| now > moved + STANDSTILL) {
+        if lacks_newcomers || moved.is_none_or(|moved| now > moved + STANDSTILL) {
             *extra = beyond.max(*extra);
         }
         (*in_line, *outside, *aside) = (0, 0, 0);

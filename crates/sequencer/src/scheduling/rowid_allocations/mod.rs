@@ -388,6 +388,11 @@ impl RowidAllocations {
         self.lines.values().any(Line::has_vacancy)
     }
 
+    /// Whether one has waited for that since before this moment.
+    pub fn has_overdue_vacancy(&self, moment: Instant) -> bool {
+        self.lines.values().any(|line| line.has_overdue_vacancy(moment))
+    }
+
     /// The writers who should ask again, because of what has changed in the lines since the last call.
     pub fn take_nudged(&mut self) -> Vec<WriterId> {
         std::mem::take(&mut self.news.nudged)

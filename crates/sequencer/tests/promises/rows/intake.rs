@@ -62,6 +62,18 @@ fn a_line_that_stands_keeps_nobody_out_unless_it_waits_for_the_log() {
 }
 
 #[test]
+fn a_vacancy_in_a_line_of_ids_lets_newcomers_in() {
+    let mut db = line_of(300);
+    for writer in [401, 402] {
+        db.allocation(writer, ITEMS, AllocationKind::InOrder, Some(1));
+    }
+    db.roll_back(401);
+    assert!(db.sequencer.is_full());
+    db.pass(STEP);
+    assert!(!db.sequencer.is_full());
+}
+
+#[test]
 fn some_who_wait_for_a_row_and_hold_nothing_keep_nobody_out() {
     let is_full = |length| queue(with_permits(length), length).sequencer.is_full();
     assert_eq!([380, 390].map(is_full), [false, true]);

@@ -129,6 +129,10 @@ impl Line {
         ahead.any(|slot| matches!(slot.holder, Holder::KeptUntil(_) | Holder::Vacant { left_by: None, .. }))
     }
 
+    pub fn has_overdue_vacancy(&self, moment: Instant) -> bool {
+        self.slots.iter().any(|slot| slot.holder.is_overdue(moment))
+    }
+
     /// Lets anybody take the places that have been kept for long enough.
     pub(super) fn give_up_kept_places(&mut self, now: Instant, news: &mut News) {
         for slot in &mut self.slots {
