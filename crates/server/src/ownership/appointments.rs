@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Handovers;
 use super::inbox::{self, Subject};
-use super::planner::{Successor, is_left_to_leader};
+use super::planner::{Successor, is_hindered};
 use super::standby::{Duty, Standby};
 use crate::ownership::owner_table::OwnerEntry;
 use crate::peers::heartbeat::MOST_REPORTED;
@@ -84,9 +84,13 @@ async fn review(handovers: &Handovers, entry: &OwnerEntry, duty: Option<Duty>) -
         let relays = entry.tracker.lock().relays.clone();
         let is_in_place = relays.is_empty() || relays.iter().any(|it| it.address == server.address);
         if relays.len() > 1
-            && pool.iter().any(|it| it.address == server.address && is_left_to_leader(it))
+            && pool.iter().any(|it| it.address == server.address && is_hindered(it))
             && let Some(other) = handovers.choose_standby(entry, None).await
-            && pool.iter().any(|it| it.address == other.address && !is_left_to_leader(it))
+            && planner
+                .members
+                .known_servers(&other.home)
+                .iter()
+                .any(|it| it.address == other.address && !is_hindered(it))
         {
             return handovers.appoint(entry, &other, duty).await;
         }

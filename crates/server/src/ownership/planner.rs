@@ -44,9 +44,9 @@ impl Successor {
     }
 }
 
-/// Whether etcd's leader needs so much of a server's machine that a busy database would be slow to catch up there.
-pub fn is_left_to_leader(server: &Server) -> bool {
-    !server.report.leads.is_empty() && server.cores() <= FEW_CORES
+/// Whether etcd's leader or its host takes so much of a server's machine that a busy database would be slow to catch up there.
+pub fn is_hindered(server: &Server) -> bool {
+    !server.report.leads.is_empty() && server.cores() <= FEW_CORES || server.has_busy_host()
 }
 
 /// This server, and what it can find out about the others.
@@ -172,8 +172,8 @@ impl Planner {
         let mut servers =
             self.servers_of(Vec::from_iter(relays.iter().map(|it| it.home.number)), HEARTBEAT).await;
         servers.retain(|server| relays.iter().any(|it| it.address == server.address));
-        if !servers.iter().all(is_left_to_leader) {
-            servers.retain(|it| !is_left_to_leader(it));
+        if !servers.iter().all(is_hindered) {
+            servers.retain(|it| !is_hindered(it));
         }
         let standby = choice::standby_for(demand, owner, &servers)?;
         relays.into_iter().find(|it| it.address == standby.address)

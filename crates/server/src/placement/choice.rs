@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use pagefold_format::DatabaseId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::escape::is_very_busy;
 use super::round::{BARELY_FITS, UNTIL_MEASURED, cheapest};
 use super::{Demand, Report, Server, ServerKey, Step, Task, host};
 
@@ -158,11 +159,13 @@ impl<'a> Pledges<'a> {
             // Hundreds of quiet databases may choose from the same reports, and a server copies only so fast.
             let least = if demand.cores < LIGHT { 2.0 * ALIKE } else { 0.0 };
             let fullness = self.fullness(demand, owner, standby).max(least);
+            // A busy database has a backlog to clear when it comes.
+            let slowness = if is_very_busy(demand) { standby.slowness_beside(owner) } else { 0.0 };
             let flaws = self.flaws(demand, owner, standby, BARELY_FITS);
             (
                 standby,
                 (flaws, standby.has_busy_host(), standby.key.home != demand.group),
-                fullness + ALIKE * lot(demand.id, standby),
+                fullness + slowness + ALIKE * lot(demand.id, standby),
             )
         };
         let others = servers.iter().filter(|it| it.address != owner.address).map(judge);

@@ -141,6 +141,7 @@ impl Plan {
             }
             account.is_recovering = self.recovering_until.contains_key(&account.server.key);
         }
+        round.bring_back_assigned();
         let is_relieved = round.relieve_all(self.needs_loan);
         let have_escaped = round.leave_busy_hosts();
         self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved || !have_escaped;

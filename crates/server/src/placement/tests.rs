@@ -625,3 +625,20 @@ fn a_relay_that_fills_up_sheds_its_larger_databases_to_servers_with_room() {
     assert_eq!(with(0.45, server("b", 1.0, &[0.25])), NONE);
     assert_eq!(with(0.45, relay("b", 50, 0.01)), NONE);
 }
+
+#[test]
+fn a_busy_database_goes_back_to_its_assigned_server_from_one_that_it_overloads() {
+    let owner = server("a", 0.5, &[0.5]).with_each(|it| it.assigned = Some(ServerKey::new(0, "r")));
+    assert_eq!(steps(&[owner, relay("r", 50, 0.3)]), ["50 to r: BackToAssigned"]);
+}
+
+#[test]
+fn a_very_busy_databases_standby_has_a_fast_processor() {
+    let with = |address: &str, speed| server(address, 2.0, &[]).with(|it| it.speed = Some(speed));
+    let (owner, demand) = (with("a", 1.5), Demand { commits: 1000.0, ..demand(0.5) });
+    for fast in 0..6 {
+        let servers =
+            Vec::from_iter((0..6).map(|at| with(&at.to_string(), if at == fast { 1.5 } else { 1.0 })));
+        assert_eq!(choice::standby_for(&demand, &owner, &servers).unwrap().address, fast.to_string());
+    }
+}

@@ -2,6 +2,7 @@
 //! relief has to undo them.
 
 use super::escape::is_at_work;
+use super::relaying::is_in_demand;
 use super::relief::cost;
 use super::round::{Account, FITS, NOTABLE, Round, UNTIL_MEASURED, cheapest};
 use super::{Demand, Reason, Strain};
@@ -30,6 +31,24 @@ const FEWEST_WRITES_SAVED: f32 = 15.0;
 const TRIFLE: f32 = 0.02;
 
 impl Round<'_> {
+    /// Brings busy databases back to where an operator has put them. Those don't wait for a calm, since the strain may be of their making.
+    pub fn bring_back_assigned(&mut self) {
+        let all =
+            self.pool().flat_map(|from| self.settled_on(from, UNTIL_MEASURED).map(move |it| (it, from)));
+        for (demand, from) in Vec::from_iter(all.filter(|(it, _)| is_in_demand(it.requests))) {
+            if let Some(to) = self.assigned_place(demand, from).filter(|_| self.has_budget(from)) {
+                self.order(demand, from, to, 1.0, Reason::BackToAssigned);
+            }
+        }
+    }
+
+    fn assigned_place(&self, demand: &Demand, from: usize) -> Option<usize> {
+        let (to, account) = self.takers(from).find(|(_, it)| Some(it.server.key) == demand.assigned)?;
+        // What it spends as this database's relay will be free.
+        let left = Account { load: account.load - account.server.relaying(demand.id), ..account.clone() };
+        (demand.cores < TRIFLE || left.fullness_with(demand, 1.0) <= FITS).then_some(to)
+    }
+
     /// Orders one such move, if any is due.
     pub fn tidy(&mut self, has_funnels: bool) {
         if self.moves_under_way() >= MOST_UNDER_WAY {
@@ -79,10 +98,8 @@ impl Round<'_> {
     }
 
     fn better_place(&self, demand: &Demand, from: usize, writes: f32) -> Option<(usize, Reason)> {
-        if let Some(assigned) = demand.assigned {
-            let (to, account) = self.takers(from).find(|(_, it)| it.server.key == assigned)?;
-            let fits = demand.cores < TRIFLE || account.fullness_with(demand, 1.0) <= FITS;
-            return fits.then_some((to, Reason::BackToAssigned));
+        if demand.assigned.is_some() {
+            return Some((self.assigned_place(demand, from)?, Reason::BackToAssigned));
         }
         let here = &self.accounts[from];
         let roomy = || self.roomy(demand, from);
