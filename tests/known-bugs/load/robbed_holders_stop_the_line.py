@@ -120,7 +120,8 @@ job += ["--steps=load,run,check", f"--save={TMP}/run.json"]
 bench = spawn([BIN + "/pagefold-bench", *job], stdout=subprocess.DEVNULL, stderr=open(TMP + "/log", "a"))
 until_second(-1)
 relays = [it for it in (answer("info", busiest).get("relays") or "").split(", ") if it[-4:].isdigit()]
-need(bench.poll() is None and len(relays) >= RELAYS - 1, "the load or the relays did not start: " + server_log()[-500:])
+# A third of them may be resting.
+need(bench.poll() is None and len(relays) >= RELAYS * 2 // 3, "the load or the relays did not start: " + server_log()[-500:])
 applications = kids(bench.pid)
 victims = [(pid, LIGHT if place % 4 else HEAVY) for place, pid in enumerate(applications)]
 # The two owners are never robbed.

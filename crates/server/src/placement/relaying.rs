@@ -30,6 +30,8 @@ const SLACK: f32 = 0.2;
 const OWN_PART: f32 = 0.7;
 /// With fewer a second, its work is more likely an import or a scan, which one client makes and a relay would not share out.
 const FEWEST_REQUESTS: f32 = 500.0;
+/// A database is busier than another if it commits so many times as often.
+const BUSIER: f32 = 1.5;
 /// Each client has two.
 pub(super) const FEWEST: usize = 2;
 const MOST: usize = 32;
@@ -45,7 +47,7 @@ const UNTIL_REPORTED: Duration = Duration::from_secs(5);
 pub enum Change {
     /// Have so many.
     Resize(usize),
-    /// Do without this one, whose substitute is serving.
+    /// Do without this one, whose substitute is serving, or which can't wait for that.
     Drop(String),
 }
 
@@ -104,8 +106,14 @@ impl Sizer {
         if now < since + Duration::from_secs(seconds) || urge != Urge::None && now < self.quiet_until {
             return None;
         }
+        if urge == Urge::More && relays.is_empty() && field.would_only_crowd_others() {
+            return None;
+        }
         (self.pending, self.quiet_until, self.replaced) = (None, now + UNTIL_REPORTED, None);
         if urge == Urge::Other {
+            if let Some(server) = field.needed_by_busier(relays) {
+                return Some(Change::Drop(server.address.clone()));
+            }
             field
                 .best_to_add(relays)
                 .filter(|it| field.can_bear(it) && field.has_room(it) && !it.has_busy_host())?;
@@ -202,6 +210,9 @@ impl<'a> Field<'a> {
         if whole < limit(owner.supply) / 2.0 {
             return Some(none);
         }
+        if self.needed_by_busier(relays).is_some() {
+            return Some(Call { urge: Urge::Other, count, seconds: 1 });
+        }
         let at_work = || servers().filter(|it| !self.resting.contains(&it.address));
         let resting = servers().count() - at_work().count();
         let own_part = median(at_work().map(|it| it.fullness(it.relaying(id))));
@@ -245,6 +256,23 @@ impl<'a> Field<'a> {
         Some(Call { urge: Urge::More, count, seconds: if may_move { 12 } else { seconds } })
     }
 
+    /// Whether its owner copes, while no server has room for a relay. That costs more in all than it takes off the owner.
+    fn would_only_crowd_others(&self) -> bool {
+        self.owner.fullness(self.demand.cores) < TOO_FULL
+            && !is_saturated(self.owner)
+            && self.best_to_add(&[]).is_some_and(|it| !self.has_room(it))
+    }
+
+    fn needed_by_busier(&self, relays: &[String]) -> Option<&'a Server> {
+        relays.iter().filter_map(|it| self.find(it)).find(|it| self.owns_busier(it))
+    }
+
+    /// Whether a server owns a busier database that has relays, and so can't share out its work any further.
+    fn owns_busier(&self, server: &Server) -> bool {
+        let is_busier = |it: &Demand| it.id != self.demand.id && it.commits > BUSIER * self.demand.commits;
+        !server.report.relay_homes.is_empty() && server.report.databases.first().is_some_and(is_busier)
+    }
+
     /// How many of some relays the others could do without.
     pub fn spare(&self, relays: &[String]) -> usize {
         let servers = || relays.iter().filter_map(|it| self.find(it));
@@ -265,7 +293,10 @@ impl<'a> Field<'a> {
 
     /// Whether a server would be of any use as this database's relay.
     pub fn can_bear(&self, server: &Server) -> bool {
-        !server.is_starved && !server.shares_cores_with(self.owner) && self.other_work(server) <= HALF_FULL
+        !server.is_starved
+            && !server.shares_cores_with(self.owner)
+            && !self.owns_busier(server)
+            && self.other_work(server) <= HALF_FULL
     }
 
     fn has_room(&self, server: &Server) -> bool {

@@ -642,3 +642,22 @@ fn a_very_busy_databases_standby_has_a_fast_processor() {
         assert_eq!(choice::standby_for(&demand, &owner, &servers).unwrap().address, fast.to_string());
     }
 }
+
+#[test]
+fn the_owner_of_a_busier_database_with_relays_is_no_relay_though_none_can_take_its_place() {
+    let with = |commits| {
+        let busier = relay("x", 50, 0.3).with(|it| {
+            (it.databases, it.relay_homes) = (vec![Demand { commits, ..demand(0.1) }], vec![0]);
+        });
+        let owner = server("a", 1.0, &[0.5]).with_each(|it| it.commits = 100.0);
+        first_change(&owner, &[busier, relay("y", 50, 0.3)], &["x", "y"])
+    };
+    assert_eq!([with(1000.0), with(100.0)], [Some((1, relaying::Change::Drop("x".into()))), None]);
+}
+
+#[test]
+fn where_no_server_has_room_a_database_gets_relays_only_once_it_fills_its_owner() {
+    let with =
+        |own, others| first_change(&server("a", 1.0, &[own]), &[server("b", 1.0, &[others])], &[]).is_some();
+    assert_eq!([with(0.55, 0.1), with(0.55, 0.4), with(0.75, 0.4)], [true, false, true]);
+}
