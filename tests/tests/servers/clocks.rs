@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use futures::executor::block_on;
 use pagefold_history::{Clock, SystemClock, Watermark};
+use pagefold_store::CommitStore;
 use pagefold_tests::{Ports, Sql, WrongClock, binary, connect, output};
 
 use crate::own_etcd::small_etcd;
 use crate::rack::Rack;
-use crate::{eventually, uri};
+use crate::{admin, eventually, uri};
 
 fn command(rack: &Rack, arguments: &[&str]) -> String {
     output(Command::new(binary()).env("PAGEFOLD_URL", rack.address(0)).args(arguments))
@@ -60,6 +61,37 @@ fn two_machines_overrule_a_third_whose_date_steps_just_after_its_start() {
     db.run("INSERT INTO t VALUES (1)");
     let time: jiff::Timestamp = db.text("PRAGMA pagefold_time").parse().unwrap();
     assert!(time.as_second() <= jiff::Timestamp::now().as_second() + 60, "the commit is dated {time}");
+}
+
+#[test]
+fn servers_whose_dates_are_all_put_right_at_once_go_on_hearing_each_other() {
+    let mut rack = Rack::of(0);
+    rack.clock.seconds_ahead.store(40 * 86_400, SeqCst);
+    for machine in 1..=3 {
+        rack.host = [127, 0, 0, machine];
+        rack.add();
+    }
+    let reports = || block_on(rack.store.scan("member/".into().."member0".into(), 9)).unwrap();
+    let hear_each = |times: usize| {
+        for _ in 0..times {
+            let before = reports();
+            eventually("each server reported", || {
+                let now = reports();
+                assert_eq!(now.len(), 3, "a live server's report has been deleted");
+                now.iter().all(|report| !before.contains(report))
+            });
+        }
+    };
+    hear_each(2);
+    rack.clock.seconds_ahead.store(0, SeqCst);
+    hear_each(2);
+    for server in 0..3 {
+        let name = format!("shop{server}");
+        let db = connect(&uri(&name, rack.address(server))).unwrap();
+        db.run("CREATE TABLE t(x)");
+        let admin = admin(rack.address(server));
+        eventually("it was moved", || admin.move_to(&name, rack.address((server + 1) % 3)).is_ok());
+    }
 }
 
 /// A server that ends with the test.

@@ -295,7 +295,9 @@ impl Members {
     async fn keep(&self, group: &Group, mut members: Vec<Member>, taken: Instant) -> Result<(), Refusal> {
         members.sort_by(|a, b| a.address.cmp(&b.address));
         members.dedup_by(|a, b| a.address == b.address);
-        for gone in members.iter().filter(|member| self.is_silent(member, FORGOTTEN)) {
+        // Not by an overruled date that is ahead, which only these reports can put right.
+        let now = self.archive.trusted_clock().earliest();
+        for gone in members.iter().filter(|it| it.reported < now && apart(it.reported, now) > FORGOTTEN) {
             key(group, position(&gone.address)).swap(Some(gone), None).await?;
         }
         members.retain(|member| group.records.admits(member.version));
