@@ -15,7 +15,7 @@ import threading
 import time
 
 from rig.by_url import connect, elsewhere, pf
-from rig.connections import why
+from rig.connections import overlap, why
 from rig.failover import move, start_etcd, start_servers
 from rig.script import CONTROL, give_up, verdict
 
@@ -35,6 +35,7 @@ threads = [
     for db in (large, small)
 ]
 [thread.start() for thread in threads], [thread.join() for thread in threads]
+overlap(large, small)
 
 large.execute("BEGIN IMMEDIATE"), large.execute("UPDATE items SET price = price * 2")
 waiter = threading.Thread(target=lambda: small.execute("UPDATE items SET price = 7 WHERE id = 5"))

@@ -27,8 +27,8 @@ fork(
 
 
 def sell():
-    db, until = connect("shop", timeout=30), time.time() + 60
-    while not os.path.exists(TMP + "/stop") and time.time() < until:
+    db, script = connect("shop", timeout=30), os.getppid()
+    while not os.path.exists(TMP + "/stop") and os.getppid() == script:
         # It begins only while a batch that has written is thinking, so it never gets there before the batch's lock.
         if os.path.exists(TMP + "/thinking"):
             attempt(db, "UPDATE stock SET n = n - 1 WHERE id = ?", [random.randrange(1, 20000)])
@@ -39,8 +39,9 @@ def sell():
 
 
 def restock(batches):
+    """Goes on until a batch is not saved."""
     db, answers = connect("shop", timeout=30), []
-    for _ in range(batches):
+    while len(answers) < batches and set(answers) <= {"saved"}:
         time.sleep(0.3)
         db.execute("BEGIN IMMEDIATE")
         db.execute("UPDATE stock SET n = n + 1 WHERE id <= 20000")
@@ -48,21 +49,15 @@ def restock(batches):
         time.sleep(0.3)
         os.unlink(TMP + "/thinking")
         answers.append(attempt(db, "COMMIT") or "saved")
-        if db.in_transaction:
-            db.execute("ROLLBACK")
-            db.executescript("BEGIN IMMEDIATE; UPDATE stock SET n = n + 1 WHERE id <= 20000; COMMIT")
+    db.close()
     return answers
 
 
 sellers = [fork(sell) for _ in range(2)]
 time.sleep(1)
-answers = [answer for batches in ([1] * 8 if CONTROL else [8]) for answer in fork(restock, batches)()]
+answers = [answer for batches in ([1] * 8 if CONTROL else [40]) for answer in fork(restock, batches)()]
 open(TMP + "/stop", "w")
 for result in sellers:
     result()
 need(all(it == "saved" or "database is locked" in it for it in answers), answers)
-verdict(
-    answers.count("saved") <= 4,
-    "of 8 batches of 20,000 rows that paused for 0.3 s before COMMIT, these were saved: %s"
-    % [place + 1 for place, it in enumerate(answers) if it == "saved"],
-)
+verdict(set(answers) != {"saved"}, f"batches of 20,000 rows that paused for 0.3 s before COMMIT gave {answers}")

@@ -28,7 +28,7 @@ db.executescript("""CREATE TABLE alembic_version(version_num); INSERT INTO alemb
     INSERT INTO bookings(price) SELECT nullif(i % 100, 0) FROM n""")
 CONTROL or must(pf("set", "shop", "ids", "loose"))
 START = """
-    import time, contextlib, sqlalchemy, sqlalchemy.dialects
+    import os, time, contextlib, sqlalchemy, sqlalchemy.dialects
     sqlalchemy.dialects.registry.register('sqlite.pagefold', 'pagefold._dialect', 'Dialect')
     engine = sqlalchemy.create_engine(%r)
 """ % ("sqlite:///shop.db" if CONTROL else "sqlite+pagefold:///shop")
@@ -43,6 +43,8 @@ workers = [
     for n in range(5000):
         with contextlib.suppress(sqlalchemy.exc.OperationalError), engine.begin() as db:
             db.exec_driver_sql('INSERT INTO bookings(price) VALUES (1)')
+        with open('written', 'a') as written:
+            written.write('.')
         if n == 10:
             print('up', flush=True)
         time.sleep(.015)
@@ -61,7 +63,10 @@ upgrade = program(
     with engine.connect() as db, db.begin():
         db.exec_driver_sql('SELECT version_num FROM alembic_version').all()
         db.exec_driver_sql('UPDATE bookings SET price = 0 WHERE price IS NULL')
-        time.sleep(.05)  # Alembic reflects the table.
+        # Alembic reflects the table, which is time for one of the site's writes unless that has to wait.
+        written, end = os.path.getsize('written'), time.time() + 2
+        while os.path.getsize('written') < written + 3 and time.time() < end:
+            time.sleep(.01)
         db.exec_driver_sql('CREATE TABLE _alembic_tmp_bookings(id INTEGER PRIMARY KEY, price NOT NULL)')
         db.exec_driver_sql('INSERT INTO _alembic_tmp_bookings SELECT id, price FROM bookings')
         db.exec_driver_sql('DROP TABLE bookings')

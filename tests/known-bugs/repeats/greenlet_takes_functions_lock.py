@@ -11,17 +11,20 @@ from rig.script import verdict
 shop()
 PROGRAM = """
     from gevent import monkey; monkey.patch_all()
-    import gevent, pagefold, sys, time
+    import gevent, gevent.event, pagefold, sys
+    has_written, has_restocked = gevent.event.Event(), gevent.event.Event()
     def sell():
         db = pagefold.connect('shop')
         try: pagefold.transaction(db, lambda: (db.execute('UPDATE stock SET n = ?',
                     db.execute('SELECT n - 1 FROM stock').fetchall()[0]),
-                    time.sleep(0.2))); print('saved')
+                    has_written.set(), has_restocked.wait(2))); print('saved')
         except Exception as error: print(error)
     def restock():
-        time.sleep(1 if sys.argv[1] == 'control' else 0.1)
+        seller.join() if sys.argv[1] == 'control' else has_written.wait()
         pagefold.connect('shop', isolation_level=None).execute('UPDATE stock SET n = n + 50')
-    gevent.joinall([gevent.spawn(sell), gevent.spawn(restock)], raise_error=True)
+        has_restocked.set()
+    seller = gevent.spawn(sell)
+    gevent.joinall([seller, gevent.spawn(restock)], raise_error=True)
 """
 outcome = must(with_python_package(PROGRAM, MODE))
 verdict(outcome != "saved", f"the function ended with: {outcome}")

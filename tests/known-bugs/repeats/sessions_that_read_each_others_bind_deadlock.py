@@ -13,15 +13,18 @@ from rig.script import verdict
 shop()
 connect("other").executescript("CREATE TABLE stock(id INTEGER PRIMARY KEY, n); CREATE TABLE log(line)")
 PROGRAM = """
-    import time
+    import threading
     from concurrent.futures import ThreadPoolExecutor
     from sqlalchemy import Column, MetaData, Table, create_engine, orm, select, text
     from sqlalchemy.dialects import registry
     from pagefold.sqlalchemy import transaction
     registry.register("sqlite.pagefold", "pagefold.sqlalchemy", "Dialect")
     stock = Table("stock", MetaData(), Column("n"))
+    has_written = {name: threading.Event() for name in ("shop", "other")}
     def work(session):
-        session.execute(text("INSERT INTO log VALUES (1)")), time.sleep(0.5), session.execute(select(stock)).all()
+        session.execute(text("INSERT INTO log VALUES (1)")), has_written[session.bind.url.database].set()
+        CONTROL or [it.wait(30) for it in has_written.values()]
+        session.execute(select(stock)).all()
     def serve(names):
         own, other = (create_engine("sqlite+pagefold:///" + it) for it in names)
         try: return transaction(orm.sessionmaker(own, binds={stock: other}), work) or "ok"

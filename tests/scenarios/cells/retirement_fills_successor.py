@@ -18,8 +18,10 @@ from rig.etcd import etcd
 from rig.script import CONTROL, TMP, give_up, verdict
 
 cells = [TMP + "/cell0", TMP + "/cell1"]
-os.mkdir(cells[0])
-subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={400 if CONTROL else 48}m", "small", cells[0]], check=True)
+# A nearly full cell gets no new database, so the second has a disk of its own too.
+for cell, size in zip(cells, [400 if CONTROL else 48, 400], strict=True):
+    os.mkdir(cell)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}m", "cell", cell], check=True)
 groups = "--etcd", etcd("etcd0").url, "--etcd", etcd("etcd1").url
 url = serve("server", "127.0.0.1:0", *groups, "--packs", "\n".join(cells), "--home", 1).url
 for name in (f"shop{number}" for number in range(99)):
@@ -36,6 +38,6 @@ if not glob.glob(f"{cells[1]}/{info['id']}/*/*.pack"):
     give_up("its packs are not in its own cell")
 done = say(url, "cluster", "retire-cell", 1, "--into", 0)
 copies = glob.glob(f"{cells[0]}/{info['id']}/*/*.pack")
-subprocess.run(["umount", "--lazy", cells[0]], check=True)
+subprocess.run(["umount", "--lazy", *cells], check=True)
 is_right = done.returncode == 0 if CONTROL else "too little room for the rest" in done.stderr and not copies
 verdict(not is_right, f"retire-cell ended with {done.returncode}, and has copied {len(copies)} packs")

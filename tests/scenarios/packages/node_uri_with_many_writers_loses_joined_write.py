@@ -25,7 +25,7 @@ PROGRAM = """
       await sleep(100);
       tell("visit", "INSERT INTO visits VALUES (1)");
       const rival = once(require("node:child_process").spawn(process.argv[3], ["-c", process.env.RIVAL]), "exit");
-      await Promise.race([rival, sleep(2500)]);
+      await Promise.race([rival, sleep(15000, 0, { ref: false })]);
       tell("update", "UPDATE stock SET n = n + 1");
       tell("commit", "COMMIT");
       await rival;
@@ -37,7 +37,7 @@ db = connect("shop")
 db.executescript("CREATE TABLE visits(a); CREATE TABLE stock(n); INSERT INTO stock VALUES (0)")
 words = node(PROGRAM, "file:shop?vfs=pagefold" + ("" if CONTROL else "&writers=many"), sys.executable)
 words[0] = os.environ["NEWEST_CLIENTS"] + "/runtime/bin/node"
-rival = prelude(20) + "connect('shop').execute('UPDATE stock SET n = n + 1')"
+rival = prelude(30) + "connect('shop').execute('UPDATE stock SET n = n + 1')"
 said = must(call(words, cwd=TMP, RIVAL=rival, NODE_PATH="")).split("\n")
 saved = db.execute("SELECT * FROM visits").fetchall()
 verdict("visit confirmed" in said and not saved, f"{said}; the visits are {saved}")

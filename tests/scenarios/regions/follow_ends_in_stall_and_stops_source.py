@@ -23,17 +23,20 @@ for number, source in enumerate(sources):
     followings.append(follow(source.url, serve(f"follower{number}", free_address()).url, "--json"))
     caught_up(followings[-1]) or give_up(followings[-1].said())
 time.sleep(1)
-began = time.monotonic()
-for source in sources:
+
+
+def stall(source, following):
+    """It goes by the clock, so that no delays add up. A stall of 10 s rightly stops a source."""
+    began, length = time.monotonic(), 4 if CONTROL else 8.5
     source.send_signal(signal.SIGSTOP)
-time.sleep(3.5 if CONTROL else 8)
-# Waiting for each to end would lengthen the stall, and one of 10 s rightly stops a source.
-for following in followings:
-    following.send_signal(signal.SIGKILL)
-time.sleep(0.5)
-for source in sources:
-    source.send_signal(signal.SIGCONT)
-stall = time.monotonic() - began
+    for process, number, moment in (following, signal.SIGKILL, length - 0.5), (source, signal.SIGCONT, length):
+        time.sleep(max(0, began + moment - time.monotonic()))
+        process.send_signal(number)
+    return time.monotonic() - began
+
+
+pool = ThreadPoolExecutor(4)
+longest = max(pool.map(stall, sources, followings))
 time.sleep(14)
-answers = list(ThreadPoolExecutor(4).map(lambda it: elsewhere(it.url, "shop", "INSERT INTO t VALUES (2)"), sources))
-verdict(any(answers), f"14 s after a stall of {stall:.1f} s the sources answer a write with {answers}")
+answers = list(pool.map(lambda it: elsewhere(it.url, "shop", "INSERT INTO t VALUES (2)"), sources))
+verdict(any(answers), f"14 s after a stall of {longest:.1f} s the sources answer a write with {answers}")

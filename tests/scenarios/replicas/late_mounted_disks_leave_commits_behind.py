@@ -28,7 +28,7 @@ def mount():
 if CONTROL:
     mount()
 site.power_on()
-is_confirmed = within(25, lambda: sql("blog", "CREATE TABLE IF NOT EXISTS posts(x)"))
+is_confirmed = within(90, lambda: sql("blog", "CREATE TABLE IF NOT EXISTS posts(x)"))
 site.power_off()
 if not CONTROL:
     mount()

@@ -5,6 +5,7 @@ Control: it waits 3 s before `status`.
 """
 
 import os
+import random
 import time
 
 from rig.connections import attempt, connect
@@ -17,14 +18,16 @@ keys = make_keys()
 serve(*keys)
 os.environ["PAGEFOLD_TOKEN"] = token("*", "admin")
 connect("shop").execute("CREATE TABLE t(a)")
-late = 0
-for _n in range(5):
+is_late, rounds = False, 0
+while not is_late and rounds < (5 if CONTROL else 20):
+    rounds += 1
     mine = token("shop", "write")
     db = connect("shop", "&token=" + mine)
     db.execute("INSERT INTO t VALUES (0)")
     must(pf("token", "revoke", mine, *keys))
     time.sleep(3 * CONTROL)
     need(any(pf("status").returncode == 0 or time.sleep(0.1) for _ in range(100)), "status never succeeded")
-    late += attempt(db, "INSERT INTO t VALUES (1)") == []
-    time.sleep(1.3)
-verdict(late > 0, f"a revoked token committed after `status` had succeeded, in {late} of 5 rounds")
+    is_late = attempt(db, "INSERT INTO t VALUES (1)") == []
+    # At any moment of the server's second.
+    time.sleep(1 + random.random())
+verdict(is_late, f"whether a revoked token committed after `status` had succeeded, in {rounds} rounds")
