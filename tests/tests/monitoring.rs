@@ -166,6 +166,7 @@ fn what_keeps_a_connection_from_rows_is_said_once_in_the_logs_and_in_hot_and_in_
     for (cause, words) in [
         ("trace_callback", "trace callback"),
         ("cache_spill_off", "cache_spill"),
+        ("mmap_refused", "mmap_size stays 0"),
         ("attached", "is attached"),
         ("hook", "a progress handler"),
         ("internals_off", "PAGEFOLD_SQLITE_INTERNALS is off"),

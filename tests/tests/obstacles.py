@@ -57,7 +57,8 @@ for db in [first] if case == "alone" else [connect(), connect()]:
     for _ in range(5):
         if case in ("trace_callback", "alone"):
             db.set_trace_callback(lambda _: None)
-        db.executescript("BEGIN IMMEDIATE; SELECT n FROM t WHERE id = 1; INSERT INTO t(n) VALUES (0); COMMIT")
+        pragma = "PRAGMA mmap_size = 0;" if case == "mmap_refused" else ""
+        db.executescript(f"BEGIN IMMEDIATE; {pragma} SELECT n FROM t WHERE id = 1; INSERT INTO t(n) VALUES (0); COMMIT")
     if case == "harmless":
         # This commits with no statement to be heard of.
         with db.blobopen("t", "n", 1) as blob:
