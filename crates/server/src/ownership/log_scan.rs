@@ -15,7 +15,6 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
-use pagefold_access::Access;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::first_log_entries;
 use pagefold_protocol::Refusal;
@@ -253,7 +252,7 @@ impl Node {
             OwnershipState::Discarding(_) => return self.settle_drop(&group, ownership).await.map(drop),
             _ => return Ok(()),
         }
-        self.route(database, Vec::new(), true, Access::Admin).await.map(drop)
+        self.adopt(&group, &ownership, Vec::new()).await
     }
 }
 

@@ -9,7 +9,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_access::Access;
 use pagefold_format::Timestamp;
 use pagefold_protocol::Refusal;
 
@@ -81,7 +80,7 @@ impl Node {
         };
         give_way_to_successor(state).await;
         for ownership in ownership_records.iter().filter(|ownership| are_alike(&ownership.state, state)) {
-            self.route(ownership.listing.id, suspects.clone(), true, Access::Admin).await?;
+            self.adopt(&group, ownership, suspects.clone()).await?;
         }
         Ok(())
     }

@@ -232,7 +232,10 @@ impl Node {
                     let is_fit = |it: &String| {
                         !suspects.contains(it) && (!is_back || self.members.may_follow(it, database))
                     };
-                    standby.filter(is_fit).or(is_back.then(|| server.clone()))
+                    match standby {
+                        Some(it) if is_fit(&it) || self.is_needed(&it, database).await => Some(it),
+                        _ => is_back.then(|| server.clone()),
+                    }
                 }
             };
             let candidate = match successor {
@@ -297,8 +300,41 @@ impl Node {
         database: DatabaseId,
         nonce: u64,
     ) -> Result<bool, Refusal> {
+        Ok(Standby::of(group, database, nonce).await?.is_some() || self.reaches_packs_of(database).await)
+    }
+
+    async fn reaches_packs_of(&self, database: DatabaseId) -> bool {
         let list = timeout(TO_ASK_PACK_STORE, Folder::list(self.archive.pack_store(), database));
-        Ok(Standby::of(group, database, nonce).await?.is_some() || matches!(list.await, Ok(Ok(_))))
+        matches!(list.await, Ok(Ok(_)))
+    }
+
+    /// Whether a database's standby must not be passed over, though it may be slow. While the pack store is down, a server that
+    /// has followed nothing would win the database and never open it.
+    async fn is_needed(&self, standby: &str, database: DatabaseId) -> bool {
+        standby != self.address
+            && !self.standbys.follows().iter().any(|(id, _)| *id == database)
+            && !self.reaches_packs_of(database).await
+            && matches!(
+                timeout(TO_ASK_ABOUT_OWNER, self.planner.find_successor(standby)).await,
+                Ok(Ok(Some(_)))
+            )
+    }
+
+    /// Takes over a database that nobody has asked for, unless its owner is alive or its standby [is needed](Self::is_needed).
+    pub(super) async fn adopt(
+        &self,
+        group: &Group,
+        ownership: &OwnershipRecord,
+        suspects: Vec<String>,
+    ) -> Result<(), Refusal> {
+        let database = ownership.listing.id;
+        if let Some(nonce) = ownership.nonce()
+            && let Some(standby) = Standby::of(group, database, nonce).await?
+            && self.is_needed(&standby, database).await
+        {
+            return Ok(());
+        }
+        self.route(database, suspects, true, Access::Admin).await.map(drop)
     }
 
     /// How `holder`'s lease stands. If there is reason to doubt it, this watches it until that is clear.

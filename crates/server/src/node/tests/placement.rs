@@ -7,7 +7,7 @@ use super::*;
 use crate::placement::Usage;
 
 /// A server that does its chores. Dropping it is a crash.
-pub(super) struct Running(pub Arc<Node>, #[expect(dead_code, reason = "it ends the tasks")] JoinSet<()>);
+pub(super) struct Running(pub Arc<Node>, JoinSet<()>);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -280,4 +280,50 @@ async fn a_database_gets_relays_while_it_half_fills_its_owner_and_loses_them_min
     assert_eq!(a.0.relayed_databases()[0].1.len(), 2);
     sleep(Duration::from_secs(130)).await;
     assert_eq!((relaying(), a.0.relayed_databases().len()), ([false; 2], 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_standby_is_passed_over_only_for_a_server_that_can_open_the_database() {
+    for (is_hung, is_standby_alive) in [(true, true), (false, true), (true, false)] {
+        let stores = Stores::new();
+        let ([a, b, c], database) = three(&stores).await;
+        use_for(20, &a, database).await;
+        let nonce = a.0.owner(database).unwrap().ownership().nonce().unwrap();
+        let address = Standby::of(&a.0.groups.first(), database, nonce).await.unwrap().unwrap();
+        let (mut standby, cold) = if address == "b" { (b, c) } else { (c, b) };
+        // Without its chores, the standby takes nothing over by itself.
+        standby.1.shutdown().await;
+        stores.packs.is_hung.store(is_hung, Relaxed);
+        drop(a);
+
+        let holder = async || OwnershipRecord::of(&cold.0.groups, database).await.unwrap().unwrap().state;
+        let dead = holder().await;
+        let ask = async {
+            loop {
+                sleep(Duration::from_millis(100)).await;
+                let answer =
+                    cold.0.route(database, vec!["a".into(), address.clone()], false, Access::Admin).await;
+                if answer != Ok(Destination::Owner("a".into())) {
+                    return answer;
+                }
+            }
+        };
+        let report = async {
+            loop {
+                if is_standby_alive {
+                    standby.0.heartbeat.report(standby.0.standbys.follows()).await.unwrap();
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        // That is long enough for the scans to come upon it too.
+        let wait =
+            async { (timeout(Duration::from_secs(20), ask).await, sleep(Duration::from_secs(120)).await).0 };
+        let answer = tokio::select! { answer = wait => answer, never = report => never };
+        let is_left = is_hung && is_standby_alive;
+        assert_eq!(holder().await == dead, is_left, "{is_hung}, {is_standby_alive}");
+        if is_left {
+            assert_eq!(answer, Ok(Ok(Destination::Candidate(address))));
+        }
+    }
 }
