@@ -23,8 +23,11 @@ const PERHAPS: f32 = 0.5;
 const MEMORY: f32 = 32.0;
 /// A statement that has led to a write is given such a view for this many more runs, however seldom it does so.
 const LATELY: u16 = 256;
-/// Where writers of pages crowd, a lookup waits with them in its first few runs.
+/// Where writers of pages crowd, a lookup waits with them in its first few runs, if others have led to writes.
 const FIRST_RUNS: f32 = 8.0;
+const MOST_STEPS: usize = 8192;
+/// A later query is a reader's once it has been run this often, and no write has followed.
+const RUNS_OF_READERS_STEP: u8 = 2;
 
 /// What a transaction is expected to do. All but `Exclusive` are hints for scheduling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,10 +76,14 @@ pub struct Caution {
 #[derive(Default)]
 pub struct WritePredictor {
     statements: Mutex<HashMap<u64, WriteStats>>,
+    /// The same for the steps of each [prelude](crate::advice::Prelude).
+    steps: Mutex<HashMap<u64, StepStats>>,
     /// Whether the process has ever meant to write.
     has_written: AtomicBool,
     /// Whether it has done so without `BEGIN IMMEDIATE`. If it never has, a plain `BEGIN` is how it reads.
     has_written_unannounced: AtomicBool,
+    /// Whether any of those statements has led to a write.
+    has_turned_to_writing: AtomicBool,
 }
 
 #[derive(Default)]
@@ -92,6 +99,13 @@ struct WriteStats {
     written_for: u16,
     /// Whether any such has been refused the file's true length.
     inspects: bool,
+}
+
+#[derive(Default)]
+struct StepStats {
+    runs: u8,
+    /// For how many more runs it counts as having led to a write lately.
+    written_for: u16,
 }
 
 impl WriteStats {
@@ -133,7 +147,8 @@ impl WritePredictor {
         match lock(&self.statements).get(&statement) {
             None => Caution { with_rows: is_lookup, with_pages: is_lookup },
             Some(stats) if stats.written_for == 0 => {
-                Caution { with_rows: false, with_pages: is_lookup && stats.weight < FIRST_RUNS }
+                let may_be_shared = stats.weight < FIRST_RUNS && self.has_turned_to_writing.load(Relaxed);
+                Caution { with_rows: false, with_pages: is_lookup && may_be_shared }
             }
             Some(stats) => Caution { with_rows: stats.was_overtaken, with_pages: true },
         }
@@ -178,7 +193,27 @@ impl WritePredictor {
         lock(&self.statements).entry(statement).and_modify(|stats| stats.was_overtaken = true);
     }
 
+    /// A transaction has come to a step. Returns whether a write has lately followed that, unless it is too new to tell.
+    pub fn take_step(&self, step: u64) -> Option<bool> {
+        let mut steps = lock(&self.steps);
+        if steps.len() >= MOST_STEPS {
+            steps.clear();
+        }
+        let StepStats { runs, written_for } = steps.entry(step).or_default();
+        let verdict = (*written_for > 0 || *runs >= RUNS_OF_READERS_STEP).then_some(*written_for > 0);
+        (*runs, *written_for) = (runs.saturating_add(1), written_for.saturating_sub(1));
+        verdict
+    }
+
+    pub fn learn_steps_to_write(&self, taken: &[u64]) {
+        let mut steps = lock(&self.steps);
+        taken.iter().for_each(|step| steps.entry(*step).or_default().written_for = LATELY);
+    }
+
     pub fn learn(&self, statement: u64, wrote: bool) {
+        if wrote {
+            self.has_turned_to_writing.store(true, Relaxed);
+        }
         let mut shares = lock(&self.statements);
         if shares.len() >= MOST_STATEMENTS {
             shares.clear();

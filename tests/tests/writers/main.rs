@@ -19,6 +19,7 @@ mod ordered_ids;
 mod predicate_locks;
 mod programs;
 mod progress;
+mod readers;
 mod reclaiming;
 mod row_hazards;
 mod space;

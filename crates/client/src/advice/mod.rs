@@ -1,11 +1,13 @@
 //! What one transaction does to wait less and lose less. A wrong guess here costs time or an attempt, and no more.
 
+mod prelude;
 mod rows;
 mod turn;
 
 use pagefold_protocol::transaction::{LockHints, WriterHints};
 use pagefold_transaction::FileState;
 
+pub use self::prelude::Prelude;
 pub use self::rows::{Opening, RowAdvice};
 pub use self::turn::Turn;
 use crate::Purpose;
@@ -25,6 +27,10 @@ pub struct TransactionAdvice {
     pub is_exact_by_request: bool,
     /// Whether its process has yet to learn what follows its first query.
     pub is_of_unknown_kind: bool,
+    /// Present for as long as it may turn out to be either a reader or a writer.
+    pub prelude: Option<Prelude>,
+    /// Whether no write has lately followed the queries that it has run.
+    pub is_taken_for_reader: bool,
 }
 
 impl TransactionAdvice {
@@ -33,7 +39,7 @@ impl TransactionAdvice {
     }
 
     /// Whether it may well be a reader, which must wait for nobody. It then asks for nothing but pages.
-    pub fn is_unknown_reader(&self, file: &FileState) -> bool {
-        self.is_of_unknown_kind && !file.is_writing()
+    pub fn is_likely_reader(&self, file: &FileState) -> bool {
+        (self.is_of_unknown_kind || self.is_taken_for_reader) && !file.is_writing()
     }
 }

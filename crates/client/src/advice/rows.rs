@@ -29,6 +29,8 @@ pub struct RowAdvice {
     has_lost_as_rows: bool,
     /// Whether it has had to wait, so that others probably wait for it now.
     pub has_waited: bool,
+    /// Whether it was taken for a reader from its start. If it is one, that says nothing of the writers with its queries.
+    pub is_readers: bool,
 }
 
 impl RowAdvice {
@@ -47,6 +49,11 @@ impl RowAdvice {
         }
     }
 
+    /// The owner has let go of them.
+    pub fn forget_locks(&mut self) {
+        (self.locks, self.has_waited) = (Vec::new(), false);
+    }
+
     /// Takes a range that has shifted during a wait for locked, so that a later statement does not ask for its row.
     pub fn widen_locks(&mut self, access_set: &AccessSet) {
         for held in &mut self.locks {
@@ -60,6 +67,9 @@ impl RowAdvice {
 
     /// Teaches the process from a transaction that has run to its end.
     pub fn learn(&self, session: &ClientSession, file: &FileState, rows: &RowTransaction) {
+        if self.is_readers && !file.is_writing() {
+            return;
+        }
         if let Some(kind) = self.kind.filter(|_| !rows.validation_mode().is_forced) {
             session.prediction(kind, |prediction| prediction.learn_outcome(file.status().is_paged()));
         }

@@ -65,10 +65,6 @@ pub struct Turn {
     is_tentative: bool,
     /// Where it does all the same.
     pub caution: Caution,
-    /// Whether it has waited with the writers of pages for that reason.
-    pub is_in_turn_unsure: bool,
-    /// The queries that it has started since, as far as they are followed.
-    pub later_queries: Vec<u64>,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
     /// Whether it has stood long in a line for rows or ids, until its busy timeout ran out.
@@ -156,9 +152,7 @@ impl Turn {
     pub fn needs_admission(&mut self, number: PageNo) -> bool {
         let is_first = self.class.is_none();
         self.class.get_or_insert(number);
-        if self.is_tentative && self.caution.with_pages && self.is_listed_as_crowded(number) {
-            (self.is_tentative, self.is_in_turn_unsure) = (false, true);
-        }
+        self.is_tentative &= !(self.caution.with_pages && self.is_listed_as_crowded(number));
         is_first && self.is_crowded(number, false)
     }
 
@@ -213,6 +207,14 @@ impl Turn {
     /// It has lost, in the tree with this root if that is known.
     pub fn note_loss(&mut self, tree: Option<PageNo>) {
         (self.lock_hints, self.heard, self.blamed) = (None, Some(Instant::now()), tree.or(self.blamed));
+    }
+
+    /// From now on it locks nothing unless it writes. Returns what has the owner let go of its locks so far.
+    pub fn stand_aside(&mut self) -> Option<Request> {
+        let farewell = self.farewell();
+        (self.heard, self.is_tentative, self.caution) = (None, true, Caution::default());
+        self.handed.clear();
+        farewell
     }
 
     /// What tells the owner that it has stopped writing without a commit, if the owner counts it as a writer.

@@ -11,7 +11,7 @@ use pagefold_transaction::{ReadSet, Start};
 
 use super::exclusive::ALONE;
 use super::{Connection, State};
-use crate::advice::{Opening, TransactionAdvice};
+use crate::advice::{Opening, Prelude, TransactionAdvice};
 use crate::cache::Moment;
 use crate::statement_prefetch::Occasion;
 use crate::write_predictor::Caution;
@@ -314,6 +314,13 @@ impl Connection {
         let start = Start { snapshot, is_reader: purpose == Purpose::Read, headroom, validation_mode };
         let mut advice = TransactionAdvice::new(purpose, writer_hints, lock_hints);
         advice.turn.caution = caution;
+        if let (Purpose::Unsure { statement, .. }, Some(WriterHints { losses: 0, alone: false, tentative })) =
+            (purpose, writer_hints.filter(|_| has_rivals))
+        {
+            advice.prelude = Some(Prelude::new(statement));
+            advice.is_taken_for_reader = tentative && predictor.only_reads(statement);
+            advice.rows.is_readers = advice.is_taken_for_reader;
+        }
         self.activate(start, TransactionAdvice { is_exact_by_request, is_of_unknown_kind, ..advice });
         self.session.remote.pin_snapshot(Some(snapshot.version));
     }

@@ -12,8 +12,6 @@ use crate::{BusyHandler, Error, FallbackReason, Purpose, StatementInfo};
 
 /// A statement that has written more pages than this might next time have too many changes to go as rows.
 const MOST_PAGES: u64 = 32;
-/// So many queries of a transaction that may only read are followed.
-const MOST_QUERIES: usize = 32;
 
 impl Connection {
     /// Whether the next transaction that writes is likely to be validated by rows.
@@ -36,30 +34,26 @@ impl Connection {
             .is_some_and(|it| !it.alone)
     }
 
-    /// Whether the open transaction has waited with the writers, though it has only read so far.
-    pub fn is_in_turn_unsure(&self) -> bool {
-        matches!(&self.state, State::Active(it) if it.advice.turn.is_in_turn_unsure)
+    /// Whether the open transaction may yet turn out to be either a reader or a writer.
+    pub fn is_unsure(&self) -> bool {
+        matches!(&self.state, State::Active(it) if it.advice.prelude.is_some())
     }
 
     /// Tells of such a one's next statement. If no write has lately followed that, it lets the writers go on.
     pub fn note_unsure_statement(&mut self, fingerprint: u64, writes: bool) {
-        let Some((_, mut context)) = self.active() else { return };
-        let Some(Purpose::Unsure { statement: first, .. }) = context.advice.purpose else { return };
-        let (predictor, turn) = (&context.session.process.write_predictor, &mut context.advice.turn);
-        let (sequel, mut earlier) =
-            (first.rotate_left(1) ^ fingerprint, std::mem::take(&mut turn.later_queries));
-        if writes {
-            turn.is_in_turn_unsure = false;
-            return earlier.into_iter().for_each(|sequel| predictor.learn(sequel, true));
+        let Some((_, TransactionContext { session, advice, reservation, .. })) = self.active() else {
+            return;
+        };
+        let predictor = &session.process.write_predictor;
+        if let Some(prelude) = advice.prelude.take_if(|_| writes) {
+            return prelude.end_in_write(predictor);
         }
-        let is_reader = predictor.only_reads(sequel);
-        predictor.learn(sequel, false);
-        if is_reader && !context.reservation.is_held {
-            context.release_turn();
+        let is_reader = advice.prelude.as_mut().is_some_and(|it| it.shows_reader(fingerprint, predictor));
+        if is_reader && advice.turn.can_move() && !reservation.is_held && session.process.is_current() {
+            advice.is_taken_for_reader = true;
+            advice.rows.forget_locks();
+            advice.turn.stand_aside().inspect(|farewell| session.remote.tell(farewell));
         }
-        earlier.push(sequel);
-        (context.advice.turn.is_in_turn_unsure, context.advice.turn.later_queries) =
-            (earlier.len() < MOST_QUERIES, earlier);
     }
 
     /// Whether the open transaction's next statement may be validated by rows.

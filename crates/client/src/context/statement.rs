@@ -88,7 +88,7 @@ fn plan(
     let (mut requests, mut fetches, mut awaited_table) = (0, false, None);
     let run = loop {
         let StatementAdvisor { context, planner, statement } = advisor;
-        let may_only_read = context.advice.is_unknown_reader(planner.file())
+        let may_only_read = context.advice.is_likely_reader(planner.file())
             && statement.program.written_trees().next().is_none();
         let may_ask = requests < MOST_REQUESTS && !planner.file().status().has_failed() && !may_only_read;
         let on_miss = if may_ask && !fetches { OnMiss::Report } else { OnMiss::Fetch };

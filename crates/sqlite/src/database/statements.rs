@@ -240,7 +240,7 @@ impl Database {
         if is_start && is_applications_statement() && statement.has_verb(&["pragma"]) {
             self.look_for_made_up_answer(&host);
         }
-        if event == Event::Start && self.connection.is_in_turn_unsure() && !statement.looks_like_a_modules() {
+        if event == Event::Start && self.connection.is_unsure() && !statement.looks_like_a_modules() {
             let fingerprint = pagefold_callbacks::sql::fingerprint(statement.sql().unwrap_or_default());
             self.connection
                 .note_unsure_statement(fingerprint, statement.writes() || self.machine.is_writing());
