@@ -41,7 +41,7 @@ pub struct StatementStats(Mutex<HashMap<StatementKey, Prediction>>);
 
 #[derive(Default)]
 pub struct Prediction {
-    /// Whether its transaction was large, when it last had too many rows for a dry run.
+    /// Whether its transaction had much to lose, when it last had too many rows for a dry run.
     pub is_large: Option<bool>,
     /// Whether it builds an index, and has lost when it left its table to others.
     pub needs_its_table: bool,

@@ -453,3 +453,22 @@ fn a_sequence_that_is_added_by_hand_goes_with_a_table_that_is_later_made_and_dro
     }
     assert_eq!(other.text(SEQUENCES), "big=4000");
 }
+
+#[test]
+fn a_batch_locks_its_table_each_time_that_it_has_much_to_lose() {
+    // After a first run of so many rows, and a pause of so many milliseconds in each.
+    for (first_rows, rows, pause) in [(20_000, 20_000, 0), (1_000, 20_000, 0), (1_000, 1_000, 150)] {
+        let (_pagefold, large, other) = shop();
+        large.run(&format!("INSERT INTO big(body) {} SELECT zeroblob(60) FROM n", up_to(20_000)));
+        overlap(&large, &other);
+        for (run, rows) in [first_rows, rows, rows].into_iter().enumerate() {
+            large.run(&format!("BEGIN IMMEDIATE; UPDATE big SET body = randomblob(60) WHERE id <= {rows}"));
+            assert!(
+                run == 0
+                    || other.execute_batch("DELETE FROM big WHERE id = 20000").is_err_and(|it| is_busy(&it))
+            );
+            thread::sleep(Duration::from_millis(pause));
+            large.run("COMMIT");
+        }
+    }
+}

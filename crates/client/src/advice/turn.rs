@@ -33,6 +33,8 @@ pub struct Protection {
     pub is_whole: bool,
     /// The statement for which it asks before it is known to be large.
     pub suspect: Option<u64>,
+    /// One for which it does not, since that was small and quick when it last ran.
+    pub trusted: Option<u64>,
     /// Whether the application has said that it will not use the tables that it goes on to index.
     pub may_spare: bool,
     /// Whether it does not all the same, since one of its indexes could not catch up in the last attempt.

@@ -23,6 +23,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const UNASKED_WAIT: Duration = Duration::from_millis(500);
 /// After each so many pages it looks whether the running statement is one that has been large before.
 const PAGES_BETWEEN_LOOKS: usize = 48;
+/// A write with too many rows for a dry run goes on beside others only if it uses fewer pages than this, and is this quick.
+const FEW_PAGES: usize = 128;
+const QUICK: Duration = Duration::from_millis(100);
 /// An owner that has no room for the request sets no pages aside, and its other commits take the lowest. They are left this many.
 const LEFT_TO_OTHERS: u32 = 256;
 
@@ -38,16 +41,21 @@ impl TransactionContext<'_> {
 
     /// A write has too many rows for a dry run. If it waited until it was known to be large, it might have lost by then.
     pub(super) fn suspect_large(&mut self, statement: u64) {
-        if self.session.prediction(statement, |it| *it.is_large.get_or_insert(true)) {
-            self.advice.turn.protection.suspect.get_or_insert(statement);
-        }
+        let protection = &mut self.advice.turn.protection;
+        match self.session.prediction(statement, |it| *it.is_large.get_or_insert(true)) {
+            true => protection.suspect.get_or_insert(statement),
+            false => protection.trusted.get_or_insert(statement),
+        };
     }
 
     /// Learns whether that was right, from a transaction that is ending.
     pub(super) fn learn_size(&mut self) {
-        let turn = &self.advice.turn;
-        if let Some(statement) = turn.protection.suspect {
-            self.session.prediction(statement, |it| it.is_large = Some(turn.is_large));
+        let turn @ Turn { protection, .. } = &self.advice.turn;
+        if let Some(statement) = protection.suspect.or(protection.trusted) {
+            let is_slow = protection.asked.is_some_and(|asked| asked.elapsed() > QUICK);
+            let is_large =
+                turn.is_large || turn.touched() >= FEW_PAGES || is_slow || self.advice.has_counted_loss;
+            self.session.prediction(statement, |it| it.is_large = Some(is_large));
         }
     }
 
@@ -66,6 +74,9 @@ impl TransactionContext<'_> {
             let statement = session.statement_prefetcher.statements().and_then(|it| it.fingerprint());
             turn.protection.suspect =
                 statement.filter(|it| session.prediction(*it, |it| it.is_large == Some(true)));
+        }
+        if turn.touched() >= FEW_PAGES {
+            turn.protection.suspect = turn.protection.suspect.or(turn.protection.trusted);
         }
         if turn.is_large || turn.protection.suspect.is_some() || turn.has_been_alone_for(MOMENT_ALONE) {
             self.protect(file, None);
