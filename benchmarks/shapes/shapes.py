@@ -165,7 +165,7 @@ SHAPES = {
         "moves after BEGIN IMMEDIATE, and reports that loop over the same query",
         DEPOT, [(85, move("BEGIN IMMEDIATE")), (15, look_down_an_aisle)], ALL_CRATES,
     ),
-    "plain-reports": Shape("the same, all after a plain BEGIN", DEPOT, [(85, move("BEGIN")), (15, look_down_an_aisle)], ALL_CRATES),
+    "plain-reports": Shape("the same after a plain BEGIN", DEPOT, [(85, move("BEGIN")), (15, look_down_an_aisle)], ALL_CRATES),
     "few-reports": Shape("the same, with few reports", DEPOT, [(97, move("BEGIN")), (3, look_down_an_aisle)], ALL_CRATES),
     "rare-writers": Shape(
         "moves, and checks of a range of which few go on to write",
@@ -176,7 +176,10 @@ SHAPES = {
         SHOP, [(70, browse), (30, buy)], "SELECT sum(sold) FROM product",
     ),
     "jobs": Shape("a queue with a status page", QUEUE, [(45, enqueue), (40, claim), (15, show_the_queue)], JOBS),
-    "returning-jobs": Shape("the same, claimed by one statement", QUEUE, [(45, enqueue), (40, claim_at_once), (15, show_the_queue)], JOBS),
+    "returning-jobs": Shape(
+        "the same, claimed by one statement",
+        QUEUE, [(45, enqueue), (40, claim_at_once), (15, show_the_queue)], JOBS,
+    ),
     "hits": Shape("counters that are added to and shown", HITS, [(70, add), (30, show_a_counter)], ALL_HITS),
     "read-hits": Shape("the same, read and written back", HITS, [(50, read_and_add), (50, show_a_counter)], ALL_HITS),
     "search": Shape("a full-text index", NOTES, [(30, add_a_note), (70, search)], "SELECT count(*) FROM search"),

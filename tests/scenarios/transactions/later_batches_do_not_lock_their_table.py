@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-"""Only a process's first batch of 20,000 rows locks its table. Each later one is busy if it pauses for 0.3 s before `COMMIT`.
-
-Cause: `suspect_large` (client/src/context/protection.rs) protects a write of hundreds of rows only while the process has no
-verdict on that statement. `learn_size` then calls it small if it has used under 1,024 pages.
+"""Each of a process's batches of 20,000 rows locks its table, so it is saved though it pauses for 0.3 s before `COMMIT`.
 
 Control: each batch is run by a new process.
 """

@@ -22,7 +22,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "orders"))
-from place import REPOSITORY, servers
+from place import REPOSITORY, servers  # type: ignore[import-not-found]
 from shapes import SHAPES, Errand, one
 
 #: Scenarios of `pagefold bench`, which calls SQLite's C interface.
@@ -98,7 +98,7 @@ def in_c(options: argparse.Namespace, name: str) -> list[tuple[float, float]]:
 parser = argparse.ArgumentParser(
     prog="bench-shapes",
     description=__doc__,
-    epilog="\n".join([*(f"{name}: {shape.about}" for name, shape in SHAPES.items()), f"{', '.join(IN_C)}: see pagefold bench --help"]),
+    epilog="\n".join([*(f"{name}: {it.about}" for name, it in SHAPES.items()), f"of pagefold bench: {', '.join(IN_C)}"]),
     formatter_class=argparse.RawDescriptionHelpFormatter,
 )
 parser.add_argument("shapes", nargs="*", default=[*SHAPES, *IN_C], help="those below, or any scenario of pagefold bench")
