@@ -142,9 +142,19 @@ impl WritePredictor {
         lock(&self.statements).get(&statement).is_some_and(|it| it.written_for == 0)
     }
 
+    /// The same, or none has ended yet in a process that announces its writes. Its threads may begin many at once.
+    pub fn expects_reader(&self, statement: u64) -> bool {
+        lock(&self.statements).get(&statement).map_or(self.announces_writes(), |it| it.written_for == 0)
+    }
+
+    fn announces_writes(&self) -> bool {
+        self.has_written.load(Relaxed) && !self.has_written_unannounced.load(Relaxed)
+    }
+
     pub fn caution(&self, purpose: Purpose) -> Caution {
         let Purpose::Unsure { statement, is_lookup } = purpose else { return Caution::default() };
         match lock(&self.statements).get(&statement) {
+            None if self.announces_writes() => Caution::default(),
             None => Caution { with_rows: is_lookup, with_pages: is_lookup },
             Some(stats) if stats.written_for == 0 => {
                 let may_be_shared = stats.weight < FIRST_RUNS && self.has_turned_to_writing.load(Relaxed);

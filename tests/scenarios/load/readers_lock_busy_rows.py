@@ -2,7 +2,8 @@
 """In new processes, transactions that only read take no locks on busy rows, so they don't slow the writers beside them.
 
 32 processes move crates between bins. Now and then one only looks at an aisle, under a plain `BEGIN` and with the writers'
-query. Only a lock moves a look's snapshot forward, so this counts the looks that have moved, after each process's first.
+query. Only a lock moves a look's snapshot forward, so this counts the looks that have moved.
+Half of the processes have also written without `BEGIN`. Such a one can't know what its first look is, so that is not counted.
 
 Control: the readers say that they only read.
 """
@@ -16,7 +17,7 @@ from rig.forks import fork
 from rig.programs import serve
 from rig.script import CONTROL, verdict
 
-PROCESSES, FIRST_LOOKS, LOOKS, BINS, AISLE = 32, 1, 12, 20, 20
+PROCESSES, LOOKS, BINS, AISLE = 32, 12, 20, 20
 STOCK = "SELECT crates FROM bin WHERE number = ?"
 
 
@@ -56,15 +57,16 @@ def has_locked_in_a_look(db):
     return moves(db) > before
 
 
-def forklift():
+def forklift(has_lone_write):
     db = connect("depot", timeout=60)
-    persist(db, lambda db: db.execute("INSERT INTO forklift VALUES (1)"))
+    if has_lone_write:
+        persist(db, lambda db: db.execute("INSERT INTO forklift VALUES (1)"))
     gate.wait(120)
-    return sum([has_locked_in_a_look(db) for _ in range(FIRST_LOOKS + LOOKS)][FIRST_LOOKS:])
+    return sum([has_locked_in_a_look(db) for _ in range(has_lone_write + LOOKS)][-LOOKS:])
 
 
 serve()
 fork(stock_up)()
 gate = multiprocessing.Barrier(PROCESSES)
-locked = sum(result() for result in [fork(forklift) for _ in range(PROCESSES)])
+locked = sum(result() for result in [fork(forklift, number % 2) for number in range(PROCESSES)])
 verdict(locked > 0, f"{locked} of {PROCESSES * LOOKS} looks have locked rows")

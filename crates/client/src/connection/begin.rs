@@ -318,7 +318,7 @@ impl Connection {
             (purpose, writer_hints.filter(|_| has_rivals))
         {
             advice.prelude = Some(Prelude::new(statement));
-            advice.is_taken_for_reader = tentative && predictor.only_reads(statement);
+            advice.is_taken_for_reader = tentative && predictor.expects_reader(statement);
             advice.rows.is_readers = advice.is_taken_for_reader;
         }
         self.activate(start, TransactionAdvice { is_exact_by_request, is_of_unknown_kind, ..advice });

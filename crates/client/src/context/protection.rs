@@ -72,8 +72,11 @@ impl TransactionContext<'_> {
         }
         if turn.touched() % PAGES_BETWEEN_LOOKS == 0 && !turn.is_large && turn.protection.suspect.is_none() {
             let statement = session.statement_prefetcher.statements().and_then(|it| it.fingerprint());
-            turn.protection.suspect =
-                statement.filter(|it| session.prediction(*it, |it| it.is_large == Some(true)));
+            match statement.and_then(|it| session.prediction(it, |it| it.is_large)) {
+                Some(true) => turn.protection.suspect = statement,
+                Some(false) => turn.protection.trusted = statement,
+                None => {}
+            }
         }
         if turn.touched() >= FEW_PAGES {
             turn.protection.suspect = turn.protection.suspect.or(turn.protection.trusted);
