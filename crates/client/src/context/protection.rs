@@ -22,7 +22,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// How long it waits for others where SQLite's busy handler can't be asked. It then goes on without having waited.
 const UNASKED_WAIT: Duration = Duration::from_millis(500);
 /// After each so many pages it looks whether the running statement is one that has been large before.
-const PAGES_BETWEEN_LOOKS: usize = 48;
+const PAGES_BETWEEN_LOOKS: usize = 16;
 /// A write with too many rows for a dry run goes on beside others only if it uses fewer pages than this, and is this quick.
 const FEW_PAGES: usize = 128;
 const QUICK: Duration = Duration::from_millis(100);
