@@ -457,7 +457,7 @@ fn a_sequence_that_is_added_by_hand_goes_with_a_table_that_is_later_made_and_dro
 #[test]
 fn a_batch_locks_its_table_each_time_that_it_has_much_to_lose() {
     // After a first run of so many rows, and a pause of so many milliseconds in each.
-    for (first_rows, rows, pause) in [(8_000, 8_000, 0), (1_000, 8_000, 0), (2_000, 2_000, 150)] {
+    for (first_rows, rows, pause) in [(8_000, 8_000, 0), (1_000, 8_000, 0), (2_000, 2_000, 300)] {
         let (_pagefold, large, other) = shop();
         large.run(&format!("INSERT INTO big(body) {} SELECT zeroblob(60) FROM n", up_to(20_000)));
         overlap(&large, &other);

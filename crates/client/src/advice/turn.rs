@@ -25,6 +25,8 @@ pub struct Protection {
     pub foreseen: TreeSet,
     /// The trees that it has.
     pub trees: TreeSet,
+    /// When it first got them.
+    pub since: Option<Instant>,
     /// When it last asked for them.
     pub asked: Option<Instant>,
     /// Whether it should ask again now, as one that may still be alone does once it is large.

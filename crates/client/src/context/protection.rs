@@ -52,7 +52,7 @@ impl TransactionContext<'_> {
     pub(super) fn learn_size(&mut self) {
         let turn @ Turn { protection, .. } = &self.advice.turn;
         if let Some(statement) = protection.suspect.or(protection.trusted) {
-            let is_slow = protection.asked.is_some_and(|asked| asked.elapsed() > QUICK);
+            let is_slow = protection.since.is_some_and(|since| since.elapsed() > QUICK);
             let is_large =
                 turn.is_large || turn.touched() >= FEW_PAGES || is_slow || self.advice.has_counted_loss;
             self.session.prediction(statement, |it| it.is_large = Some(is_large));
@@ -238,6 +238,7 @@ impl TransactionContext<'_> {
         let turn = &mut self.advice.turn;
         (turn.is_alone, turn.protection.trees, turn.protection.asked) = (false, trees, Some(Instant::now()));
         turn.protection.is_due = false;
+        turn.protection.since.get_or_insert_with(Instant::now);
         match answer {
             Ok(Answer::Granted { moved: Some((snapshot, changes)), .. }) => {
                 self.session.advance(&changes);
