@@ -463,10 +463,10 @@ fn a_batch_locks_its_table_each_time_that_it_has_much_to_lose() {
         overlap(&large, &other);
         for (run, rows) in [first_rows, rows, rows].into_iter().enumerate() {
             large.run(&format!("BEGIN IMMEDIATE; UPDATE big SET body = randomblob(60) WHERE id <= {rows}"));
-            assert!(
-                run == 0
-                    || other.execute_batch("DELETE FROM big WHERE id = 20000").is_err_and(|it| is_busy(&it))
-            );
+            if run > 0 {
+                let answer = other.execute_batch("DELETE FROM big WHERE id = 20000");
+                assert!(answer.is_err_and(|it| is_busy(&it)), "run {run}, after {first_rows} rows");
+            }
             thread::sleep(Duration::from_millis(pause));
             large.run("COMMIT");
         }
