@@ -44,16 +44,3 @@ pub use pack::{PackEntry, PackError, PackStore, in_one_mount};
 pub use private::public_length;
 pub use rados::{CEPH_READER, DATA_POOL, exit_if_rados_runs};
 pub use vital::vital;
-
-/// With `TRY_CYCLE`, the number of the present two seconds, in which all machines try the same things.
-pub fn trial_window() -> Option<u64> {
-    static IS_ON: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("TRY_CYCLE").is_some());
-    IS_ON.then(|| std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 2)
-}
-
-/// Whether a trial has turned something on.
-pub fn tried(name: &str) -> bool {
-    let bit = ["no_pressing", "apart", "aside", "ride", "sysmon"].iter().position(|it| *it == name);
-    bit.zip(trial_window()).is_some_and(|(bit, window)| (window % 32 * 13 + window / 32 * 7) >> bit & 1 == 1)
-}

@@ -7,6 +7,7 @@ mod comparison;
 mod frames;
 pub mod funnels;
 pub mod generation;
+mod go_monitor;
 mod identity;
 pub mod kept;
 mod origin;
@@ -184,7 +185,7 @@ impl Service for Member {
             leadership::keep_group_whole(node, self),
             snapshots::keep_log_short(node),
             turnover::keep_log_young(node),
-            steal::trial(node),
+            go_monitor::keep_calm(node),
             steal::keep_lead_on_a_quick_machine(node),
             slow_disk::keep_lead_on_a_quick_disk(node)
         )

@@ -51,25 +51,6 @@ pub async fn measure() -> Result<Times> {
     Ok(Times { stolen: stolen / wanted, idle: idle / (stolen + used + idle).max(1.0) })
 }
 
-/// Slows Go's monitor in some windows of a trial, and logs the machine's times.
-pub async fn trial(node: &Node) -> Infallible {
-    let mut last = 0;
-    while let Some(window) = pagefold_store::trial_window() {
-        let pid = node.state.borrow().pid;
-        if let Some(pid) = pid.filter(|_| std::mem::replace(&mut last, window) != window) {
-            let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-            let second =
-                tasks.map(|it| it.file_name().to_string_lossy().into_owned()).nth(1).unwrap_or_default();
-            let slack = if pagefold_store::tried("sysmon") { "2000000" } else { "50000" };
-            let is_set = std::fs::write(format!("/proc/{second}/timerslack_ns"), slack).is_ok();
-            let times = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-            tracing::info!("trial {window} {is_set} {}", times.lines().next().unwrap_or_default());
-        }
-        sleep(Duration::from_millis(50)).await;
-    }
-    std::future::pending().await
-}
-
 /// Runs beside a member.
 pub async fn keep_lead_on_a_quick_machine(node: &Node) -> Infallible {
     loop {

@@ -5,8 +5,8 @@
 //! fails, and is made again in its turn.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -37,8 +37,6 @@ const MOST_IN_FLIGHT: usize = 3;
 const FEW: usize = 2;
 /// And sending so many takes longer than waking each one's reactor.
 const MANY: usize = 12;
-
-static NO_PRESSING: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_NO_PRESSING").is_some());
 
 /// How soon a commit should be written.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,9 +82,7 @@ impl Log {
         let runtime = runtime.expect("the log writer needs a few file descriptors");
         let thread = std::thread::Builder::new().name("log".into()).spawn(move || {
             // On Linux this is for one thread. Without the privilege it only waits longer for a core.
-            if std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= FEW_CORES)
-                && std::env::var_os("TRY_PLAIN_LOG_THREAD").is_none()
-            {
+            if std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= FEW_CORES) {
                 _ = rustix::process::nice(NICENESS);
             }
             runtime.block_on(pagefold_store::vital(writer))
@@ -125,7 +121,6 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
     let mut carried = VecDeque::<Vec<Batch>>::new();
     let (mut ready, mut urgency, mut pace) = (VecDeque::new(), Urgency::Low, Pace::default());
     let mut bustle = Bustle::default();
-    let mut last_began = Instant::now();
     loop {
         let (mut durable, resume) = (None, pace.resume_at(&ready).filter(|_| flights.is_empty()));
         let is_idle = flights.is_empty() && ready.is_empty();
@@ -165,18 +160,12 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
             if !batches.is_empty() {
                 let (writes, began) = (writes_of(&batches), Instant::now());
                 let is_busy = |it: &&Batch| bustle.note(it.owner.ownership().listing.id, it.commits(), began);
-                let is_pressing = batches.iter().filter(is_busy).count() > 0
-                    && !*NO_PRESSING
-                    && !pagefold_store::tried("no_pressing");
-                let commits: usize = batches.iter().map(Batch::commits).sum();
-                let wait =
-                    std::mem::replace(&mut last_began, began).elapsed().min(Duration::from_millis(200)) / 2;
+                let is_pressing = batches.iter().filter(is_busy).count() > 0;
                 carried.push_back(batches);
                 has_launched = true;
                 flights.push_back(
                     launch(async move {
                         let outcome = pressing_if(is_pressing, send(store, writes)).await;
-                        note_trial(commits, wait, began.elapsed());
                         has_failed.fetch_or(!is_whole(&outcome), Relaxed);
                         outcome
                     })
@@ -188,21 +177,6 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
         settle(durable.into_iter().flatten().map(|batch| (batch, Fate::Durable)), &shared);
         carried.back().filter(|_| has_launched).into_iter().flatten().for_each(Batch::prepare);
     }
-}
-
-fn note_trial(commits: usize, wait: Duration, took: Duration) {
-    static SUMS: parking_lot::Mutex<(u64, [f64; 5])> = parking_lot::Mutex::new((0, [0.0; 5]));
-    let Some(window) = pagefold_store::trial_window() else { return };
-    let mut sums = SUMS.lock();
-    if sums.0 != window {
-        tracing::info!("trial {} {:.0?}", sums.0, sums.1);
-        *sums = (window, [0.0; 5]);
-    }
-    let (commits, [wait, took]) = (commits as f64, [wait, took].map(|it| it.as_secs_f64() * 1000.0));
-    sums.1
-        .iter_mut()
-        .zip([1.0, took, commits, commits * wait, commits * took])
-        .for_each(|(sum, more)| *sum += more);
 }
 
 /// Whether all of a write is plainly durable.

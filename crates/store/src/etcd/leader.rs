@@ -107,24 +107,6 @@ impl Leader {
         }
     }
 
-    /// The same for a read. One that is unhurried goes to a follower, for as long as that answers.
-    pub async fn read<R: Request>(self: &Arc<Self>, request: &R) -> Result<R::Response, Failure> {
-        if crate::hurry::Haste::of_this_task() == crate::hurry::Haste::Unhurried
-            && crate::tried("aside")
-            && let Some(route) = { *self.route() }
-            && let Some(group) = self.kinship.ours()
-            && let follower = &self.members[(route.member + 1) % self.members.len()]
-            && let Some(entrance) = &follower.entrance
-            && let Some((txn, read)) = request.as_txn()
-            && let Ok(Some(Ok(answer))) =
-                tokio::time::timeout(LONGEST_POLL, entrance.call(follower, group, &txn)).await
-            && let Some(answer) = read(answer)
-        {
-            return Ok(answer);
-        }
-        self.call(request).await
-    }
-
     /// Where the leader was last found.
     pub fn address(&self) -> Option<&str> {
         self.route().filter(|route| route.direct).map(|route| &*self.members[route.member].address)

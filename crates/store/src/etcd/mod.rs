@@ -194,7 +194,7 @@ impl Etcd {
     /// owner that missed the end of the log would overwrite it. It has just written, so the revision tells.
     async fn read_once(&self, request: &RangeRequest) -> Result<Vec<KeyValue>, Failure> {
         let seen = self.revisions().clone();
-        let response = self.leader.read(request).await?;
+        let response = self.leader.call(request).await?;
         self.observe(response.header.as_ref());
         let (cluster, revision) = response.header.map_or((0, 0), |it| (it.cluster_id, it.revision));
         if let Some(seen) = seen.get(&cluster).filter(|seen| revision < **seen) {
@@ -247,7 +247,7 @@ impl CommitStore for Etcd {
         let reads = Vec::from_iter(ranges.into_iter().enumerate().filter_map(read));
         for reads in reads.chunks(READS_IN_A_CALL) {
             let answer =
-                self.leader.read(&TxnRequest::of_reads(reads.iter().map(|(_, it)| it.clone()))).await?;
+                self.leader.call(&TxnRequest::of_reads(reads.iter().map(|(_, it)| it.clone()))).await?;
             for ((place, _), op) in reads.iter().zip(answer.responses) {
                 found[*place] = op.range.is_some_and(|it| !it.kvs.is_empty());
             }

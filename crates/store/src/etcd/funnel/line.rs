@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
 use super::batch::{Batch, Fit};
-use super::timetable::{Overlap, Timetable, Wish};
+use super::timetable::{Timetable, Wish};
 use crate::etcd::channel::{CALL_LIMIT, Channel, Failure};
 use crate::etcd::wire::{TxnRequest, TxnResponse};
 use crate::hurry::Haste;
@@ -23,10 +23,7 @@ const MOST_CLASHES: u8 = 2;
 
 type Outcome = Result<TxnResponse, Failure>;
 
-pub struct Line {
-    arrivals: mpsc::UnboundedSender<Waiting>,
-    timetable: Arc<Mutex<Timetable>>,
-}
+pub struct Line(mpsc::UnboundedSender<Waiting>);
 
 struct Waiting {
     request: TxnRequest,
@@ -38,22 +35,17 @@ struct Waiting {
 }
 
 impl Line {
-    pub fn start(member: Arc<Channel>, overlap: Overlap) -> Self {
+    pub fn start(member: Arc<Channel>) -> Self {
         let (arrivals, receiver) = mpsc::unbounded_channel();
-        let timetable = Arc::new(Mutex::new(Timetable::new(overlap, Instant::now())));
-        tokio::spawn(run(member, timetable.clone(), receiver));
-        Self { arrivals, timetable }
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.timetable.lock().is_busy()
+        tokio::spawn(run(member, receiver));
+        Self(arrivals)
     }
 
     /// Sends a request once at most, and not at all if this is dropped while it waits.
     pub async fn call(&self, request: TxnRequest, connection: u64, haste: Haste) -> Outcome {
-        let wish = self.timetable.lock().wish(haste, Instant::now());
+        let wish = Wish::of(haste, Instant::now());
         let (reply, outcome) = oneshot::channel();
-        _ = self.arrivals.send(Waiting { request, connection, wish, clashes: 0, reply });
+        _ = self.0.send(Waiting { request, connection, wish, clashes: 0, reply });
         outcome.await.unwrap_or_else(|_| Err(Failure::InDoubt("its funnel has stopped".into())))
     }
 }
@@ -64,28 +56,23 @@ impl Waiting {
     }
 }
 
-async fn run(
-    member: Arc<Channel>,
-    timetable: Arc<Mutex<Timetable>>,
-    mut arrivals: mpsc::UnboundedReceiver<Waiting>,
-) {
+async fn run(member: Arc<Channel>, mut arrivals: mpsc::UnboundedReceiver<Waiting>) {
     let (mut waiting, usual) = (VecDeque::<Waiting>::new(), Arc::new(Mutex::new(Duration::ZERO)));
-    let mut last_call = None::<JoinHandle<()>>;
+    let (mut timetable, mut last_call) = (Timetable::new(Instant::now()), None::<JoinHandle<()>>);
     loop {
-        let start_for = |it: &Waiting| timetable.lock().start_for(it.wish);
-        let mut start = waiting.iter().map(start_for).min();
+        let mut start = timetable.start_for(waiting.iter().map(|it| it.wish));
         while start.is_none_or(|start| Instant::now() < start) {
             tokio::select! {
                 biased;
                 next = arrivals.recv() => {
                     let Some(next) = next else { return };
-                    start = start.into_iter().chain([start_for(&next)]).min();
+                    start = start.into_iter().chain(timetable.start_for([next.wish])).min();
                     waiting.push_back(next);
                 }
                 Some(_) = OptionFuture::from(last_call.as_mut()) => {
                     last_call = None;
-                    timetable.lock().ended(Instant::now());
-                    start = waiting.iter().map(start_for).min();
+                    timetable.ended(Instant::now());
+                    start = timetable.start_for(waiting.iter().map(|it| it.wish));
                 }
                 () = sleep_until(start.unwrap_or_else(Instant::now)), if start.is_some() => {}
             }
@@ -95,7 +82,7 @@ async fn run(
         if batch.is_empty() {
             continue;
         }
-        timetable.lock().began(batch.iter().filter(|it| it.wish.due <= began).count(), *usual.lock(), began);
+        timetable.began(batch.iter().map(|it| it.wish), *usual.lock(), began);
         let (call, usual) = (send(member.clone(), batch), usual.clone());
         last_call = Some(tokio::spawn(async move {
             call.await;

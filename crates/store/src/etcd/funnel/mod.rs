@@ -30,7 +30,6 @@ pub use self::entrance::FUNNELS;
 use self::line::Line;
 use self::lookout::Lookout;
 pub(super) use self::lookout::{HOLD, Look, Sighting, View};
-use self::timetable::Overlap;
 use super::Credentials;
 use super::channel::{Channel, Failure, NOT_SENT, PREFIX_BYTES, Socket, WINDOW_BYTES, frame};
 use super::wire::{Request, StatusRequest, TxnRequest};
@@ -179,15 +178,7 @@ impl Shared {
             return Err(decline("its member is of another group"));
         }
         let haste = Haste::numbered(number(HASTE));
-        let haste = if is_read(&request) && crate::tried("lazy") { Haste::Unhurried } else { haste };
         let (line, heeded) = match is_read(&request) {
-            true if haste != Haste::Unhurried
-                && crate::tried("ride")
-                && member.writes.is_busy()
-                && request.success.iter().flat_map(|it| &it.range).all(|it| it.range_end.is_empty()) =>
-            {
-                (&member.writes, Haste::Unhurried)
-            }
             true => (&member.reads, Haste::Unhurried),
             false => (&member.writes, Haste::Pressing),
         };
@@ -200,7 +191,7 @@ impl Shared {
             return Some(member.clone());
         }
         let channel = Arc::new(Channel::new(&(self.url_at)(port)?, &self.credentials).ok()?.patient());
-        let [reads, writes] = [Overlap::None, Overlap::Half].map(|it| Line::start(channel.clone(), it));
+        let [reads, writes] = [(); 2].map(|()| Line::start(channel.clone()));
         let lookout = Lookout::start(channel.clone());
         let member = Member { channel, heard: Default::default(), reads, writes, lookout };
         Some(members.entry(port).or_insert(member.into()).clone())
