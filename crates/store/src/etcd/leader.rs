@@ -213,7 +213,7 @@ impl Leader {
     /// Ends, with the reason, when a call on this route is no longer worth waiting for.
     async fn hopeless(&self, route: Route) -> &'static str {
         sleep(self.late_after.current().max(self.pause.current())).await;
-        let mut reports = self.reports(&self.doubt, Some(route));
+        let mut reports = self.reports(&self.doubt, Some(route.view));
         let (mut heard, has_funnel) = (Instant::now(), self.members[route.member].entrance.is_some());
         let limit = if has_funnel { SILENCE_LIMIT + HOLD / 2 } else { SILENCE_LIMIT };
         while let Ok(Some((member, report))) =
@@ -228,8 +228,8 @@ impl Leader {
         "it has gone silent"
     }
 
-    /// Joins the survey that is under way, or starts one. Funnels hold that up for as long as their members have the view of the `doubted` route.
-    fn reports(&self, slot: &Mutex<Weak<Survey>>, doubted: Option<Route>) -> Reports {
+    /// Joins the survey that is under way, or starts one. Funnels hold that up for as long as their members have the `known` view.
+    fn reports(&self, slot: &Mutex<Weak<Survey>>, known: Option<View>) -> Reports {
         let mut current = slot.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(survey) = current.upgrade() {
             return Reports { receiver: survey.reports.resubscribe(), _survey: survey };
@@ -239,9 +239,7 @@ impl Leader {
         for (member, channel) in self.members.iter().enumerate() {
             let (channel, kinship, proven) =
                 (channel.clone(), self.kinship.clone(), self.proven[member].clone());
-            let (known, is_patient) =
-                (doubted.map(|it| it.view), doubted.is_some_and(|it| it.member != member));
-            let asker = Asker { member, channel, kinship, proven, known, is_patient };
+            let asker = Asker { member, channel, kinship, proven, known };
             askers.spawn(asker.keep_asking(self.pause.clone(), sender.clone()));
         }
         let survey = Arc::new(Survey { reports: receiver.resubscribe(), _askers: askers });
@@ -261,8 +259,6 @@ struct Asker {
     proven: Arc<AtomicU64>,
     /// What a funnel need not tell at once. After any other answer than a funnel's there is none.
     known: Option<View>,
-    /// Only the member that has the late calls must show that it is alive, until the view changes.
-    is_patient: bool,
 }
 
 impl Asker {
@@ -292,16 +288,11 @@ impl Asker {
     async fn ask(&mut self) -> Result<Option<Route>, Failure> {
         let (proven, known) = (self.proven.load(SeqCst), self.known.take());
         if self.channel.is_connected_by(proven)
-            && let Some(sighting) = self
-                .channel
-                .sight(Look { known, is_patient: self.is_patient, ..Look::default() })
-                .await
-                .transpose()?
+            && let Some(sighting) = self.channel.sight(Look { known, ..Look::default() }).await.transpose()?
         {
             let status = sighting.status.ok_or(Failure::NotSent(sighting.trouble))?;
             let route = self.route_in(&status, proven)?;
             self.known = Some(View::from(&status));
-            self.is_patient &= self.known == known;
             return Ok(route.filter(|_| self.channel.is_connected_by(proven)));
         }
         // Its connection is best made before it is needed.

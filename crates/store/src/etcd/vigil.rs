@@ -138,7 +138,7 @@ impl Informant {
     /// behind when the others were put back.
     async fn progress(&self, limit: Duration, is_unhurried: bool) -> Result<Progress, Silence> {
         let progress = async {
-            let mut look = Look { wants_facts: true, is_unhurried, ..Look::default() };
+            let mut look = Look { known: None, wants_facts: true, is_unhurried };
             loop {
                 let (status, facts) = self.status(look).await?;
                 if status.leader != 0 {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::lookout::{Look, Sighting};
+use super::lookout::{HOLD, Look, Sighting};
 use super::{GROUP, HASTE, PORT, is_read, is_wanted};
 use crate::StoreError;
 use crate::etcd::Credentials;
@@ -112,7 +112,7 @@ impl Entrance {
         if !self.is_open.load(SeqCst) {
             return None;
         }
-        let expected = if look.known.is_some() { look.hold() + LONGEST_REST } else { Duration::ZERO };
+        let expected = if look.known.is_some() { HOLD + LONGEST_REST } else { Duration::ZERO };
         tokio::select! {
             biased;
             outcome = timeout(CALL_LIMIT, self.look(look)) => match outcome {

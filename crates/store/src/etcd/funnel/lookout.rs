@@ -19,8 +19,6 @@ use crate::etcd::wire::{Request, StatusRequest, StatusResponse};
 
 /// The longest that a request waits for the member's view to change.
 pub const HOLD: Duration = Duration::from_secs(1);
-/// The same for one that is patient.
-const LONG_HOLD: Duration = Duration::from_secs(5);
 /// While any does, the member is asked ever less often.
 const FIRST_POLL: Duration = Duration::from_millis(20);
 const LAST_POLL: Duration = Duration::from_millis(100);
@@ -40,23 +38,13 @@ pub struct View {
 /// What a server asks a funnel about its member.
 #[derive(Clone, Copy, Message)]
 pub struct Look {
-    /// The answer is held back for as long as this is the member's view, up to [`Look::hold`].
+    /// The answer is held back for as long as this is the member's view, up to [`HOLD`].
     #[prost(message, optional, tag = 1)]
     pub known: Option<View>,
     #[prost(bool, tag = 2)]
     pub wants_facts: bool,
     #[prost(bool, tag = 3)]
     pub is_unhurried: bool,
-    /// Its sender wants only news, and no sign of life.
-    #[prost(bool, tag = 4)]
-    pub is_patient: bool,
-}
-
-impl Look {
-    /// The longest that it waits for news.
-    pub fn hold(self) -> Duration {
-        if self.is_patient { LONG_HOLD } else { HOLD }
-    }
 }
 
 #[derive(Clone, Message)]
@@ -104,7 +92,7 @@ impl Lookout {
         if let Some(known) = look.known {
             let mut view = self.view.subscribe();
             self.ask_within(LAST_POLL);
-            if timeout(look.hold(), view.wait_for(|now| *now != known)).await.is_err() {
+            if timeout(HOLD, view.wait_for(|now| *now != known)).await.is_err() {
                 wait = wait.max(LAST_POLL);
             }
         }
