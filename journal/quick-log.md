@@ -29,6 +29,7 @@ One real cell of 16 machines offered 5,900 a second to the busiest database and 
 
 So the busiest's commits spent 20 to 23 ms in the log in place of 26, except on the busier machines, and the others' about as long as before. That is far from the 10 ms that we wanted. Those runs served less because commits waited
 38 ms and more for earlier ids. No run had that build without the quick log, so it is not proved to have had no part in that. `scripts/bench-cell` was not timed, since the machine had a load of hundreds.
+[Later pairs](the-logs-write.md) kept the pressing writes, and not the second write.
 
 ## The owner and its relays
 

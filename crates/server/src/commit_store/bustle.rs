@@ -1,7 +1,7 @@
 //! Telling which of a log's databases are very busy.
 //!
 //! Writers of the same rows wait for each other's commits to be durable. So such a database makes only some twenty commits in the
-//! time of one write, and its writes are *pressing*. journal/quick-log.md has the figures.
+//! time of one write, and its writes are *pressing*. journal/the-logs-write.md has the figures.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
