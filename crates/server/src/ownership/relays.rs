@@ -3,7 +3,7 @@
 //! [`placement`](crate::placement) says how many and which. This keeps the [`Roster`] and sends the letters.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -28,8 +28,6 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 const ECHO_EVERY: Duration = Duration::from_millis(50);
 /// A database with so many requests a second looks whether an earlier owner has left it relays.
 const TO_LOOK_FOR_ROSTER: u64 = 100;
-static NO_LOG: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_NO_LOG_OF_DELAYS").is_some());
-static NO_REST: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_NO_REST").is_some());
 /// How often a relay reads the roster while it has no owner to tell it of a change.
 const READ_EVERY: Duration = Duration::from_secs(3);
 /// One that is not attached is invited this often, since it may have been restarted.
@@ -217,17 +215,6 @@ impl<'a> Team<'a> {
             servers.iter().any(|it| it.address == post.address) || !planner.members.is_in_touch()
         };
         self.time(handovers, &staying(&posts));
-        if is_timed(handovers, &self.entry) && !*NO_LOG && self.formed.elapsed().as_millis() % 2000 < 260 {
-            let speeds = Vec::from_iter(servers.iter().filter_map(|it| {
-                Some(format!("{}={}", crate::placement::host(&it.address), it.report.speed? as u32 / 100))
-            }));
-            tracing::info!(
-                delays = format!("{:?}", self.paces.delays()).replace(":7433", ""),
-                self.spare,
-                "timed relays"
-            );
-            tracing::info!(speeds = speeds.join(" "), "speeds");
-        }
         posts.retain_mut(|post| self.follow(post, &attached, is_up(post)));
         self.resize(&mut posts, &attached, handovers, count, &servers);
 
@@ -252,7 +239,7 @@ impl<'a> Team<'a> {
         let successor = |post: &Post| {
             Some(Successor { address: post.address.clone(), home: planner.groups.numbered(post.home)? })
         };
-        let resting = self.resting();
+        let resting = self.paces.resting();
         let serving =
             posts.iter().filter(|it| it.state == PostState::Serving || resting.contains(&it.address));
         self.entry.tracker.lock().relays = serving.filter_map(successor).collect();
@@ -275,14 +262,13 @@ impl<'a> Team<'a> {
         self.paces.review(self.formed.elapsed(), delays, self.spare);
     }
 
-    fn resting(&self) -> Vec<String> {
-        if *NO_REST { Vec::new() } else { self.paces.resting() }
-    }
-
     /// Brings a post's state up to date, and says whether it stays.
     fn follow(&mut self, post: &mut Post, attached: &[String], is_up: bool) -> bool {
-        let state =
-            if self.resting().contains(&post.address) { PostState::Warming } else { PostState::Serving };
+        let state = if self.paces.resting().contains(&post.address) {
+            PostState::Warming
+        } else {
+            PostState::Serving
+        };
         // If none has come by itself, they have all been restarted, and need their time to warm up.
         let inherited = || Watch::new(post.state == PostState::Serving && !attached.is_empty());
         let watch = self.watches.entry(post.address.clone()).or_insert_with(inherited);
@@ -313,7 +299,7 @@ impl<'a> Team<'a> {
         servers: &[Server],
     ) {
         let (present, groups) = (staying(posts), &handovers.planner.groups);
-        let resting = self.resting();
+        let resting = self.paces.resting();
         let wanted = self.wanted.get_or_insert_default();
         if let RelayCount::Fixed(count) = count {
             if self.entry.tracker.lock().was_asked_lately() {
