@@ -1,12 +1,12 @@
 # Fast processors, and fewer moves
 
 **The problem.** One cell of real machines collapsed at 5,900 a second on one owner, and carried it on another that was 1.5 times as fast. The planner could not tell them apart.
-After 15 s of overload it tried the emptiest relay, once. It moved the busiest database six times in 20 minutes.
+After 15 s of overload it tried the emptiest relay, once. In an earlier cell it moved the busiest database six times in 20 minutes.
 
 ## Measuring the processor
 
 Each second a server times 0.05 ms of sorting and allocating, three times. It reports the upper quartile of 32 s, since its own work may share a physical core with the measurement.
-In that cell the good owner did it 17,000 to 24,000 times a second, and the slowest machine 11,000 to 17,000. So speeds drift by a fifth within minutes, and an owner moves for this reason only once in five.
+In that cell the good owner did it 15,000 to 24,000 times a second, and the slowest machine 11,000 to 17,000. So speeds drift by a third within minutes, and an owner moves for this reason only once in five.
 
 A database with relays goes to one that is 1.2 times as fast, once it half fills its owner. That replaces the try, which 34eb5166 deleted. Relays and standbys go to fast processors too.
 In the simulation of one noisy cell, eight seeds were behind for 5 to 42 s with the try, and for 5 to 8 s now, with one move at most. **No real database has yet been seen to move for this.**

@@ -119,7 +119,7 @@ impl Counters {
     }
 }
 
-/// Times some 0.1 ms of branches and loads, like a server's own work. The best of a few tries has met no interrupt.
+/// Times some 0.05 ms of branches and loads, like a server's own work. The best of a few tries has met no interrupt.
 fn speed() -> Option<f32> {
     let processor_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).ok();
     let time = |seed| {
