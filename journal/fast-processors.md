@@ -9,12 +9,12 @@ Each second a server times 0.05 ms of sorting and allocating, three times. It re
 In that cell the good owner did it 15,000 to 24,000 times a second, and the slowest machine 11,000 to 17,000. So speeds drift by a third within minutes, and an owner moves for this reason only once in five.
 
 A database with relays goes to one that is 1.2 times as fast, once it half fills its owner. That replaces the try, which 34eb5166 deleted. Relays and standbys go to fast processors too.
-In the simulation of one noisy cell, eight seeds were behind for 5 to 42 s with the try, and for 5 to 8 s now, with one move at most. **No real database has yet been seen to move for this.**
+In the simulation of one noisy cell, eight seeds were behind for 5 to 42 s with the try, and for 5 to 8 s now, with one move at most. On the fleet three of the five busiest databases moved once for this, the busiest early in the ramp, and none of the five moved again.
 
 ## Each rule by itself
 
 This is `placement/simulation.rs` with 352 noisy machines in cells of 16, a ramp of 50 s, and hosts' busy spells. For these runs a transaction cost what it did in that cell: 800 µs on an owner, or 150 there,
-550 on its relay and 30 on each other relay. The figures are means over 16 seeds, and differences of 0.3 in the first two columns are noise.
+550 on its relay and 30 on each other relay. The figures are means over 16 seeds, with relays aimed at 40%, and differences of 0.3 in the first two columns are noise.
 
 | without | % of the load on machines that are behind: in the ramp | later | the busiest's relays | the fullest of them | moves a minute |
 | --- | --: | --: | --: | --: | --: |
@@ -36,6 +36,9 @@ Beginning with four relays under a load that comes at once leaves 0.8% behind in
 
 Not for the p99. At 0.4 s each, those moves stall 0.04% of all requests, while 1% go to robbed machines that have yet to be left.
 A move's real cost is its copy, and that can [bring about more moves](bugs/moves-bring-about-moves.md). That is what placement adds to a cold start.
+
+The fleet made 1,294 moves in the three minutes of its ramp and run, and 123 in the last. Of all those, 824 cleared the machines of relays and of their owners, and 172 kept databases of a tenth of a core apart.
+The first rule now waits until a relay is half full, and the second is for machines of over two cores. Neither change has run on real machines.
 
 The loss of a rack took the model from 157 moves a minute to 171, and its return to 190. No database goes back to a returned server for that reason alone.
 

@@ -3,7 +3,7 @@
 **The problem.** A writer keeps its locks and its id while its requests pass a relay, so the slowest relay sets the database's rate. A step doubled where a relay was robbed or full.
 The planner replaced such a relay after 10 s of bad reports, and not at all while it wanted fewer. Clients left one only when it was silent.
 
-Two things were built: the owner lets a slow relay *rest*, and each process *shares* its transactions out by speed. **The gains below are from models.**
+Two things were built: the owner lets a slow relay *rest*, and each process *shares* its transactions out by speed. **The gains below are from models,** and no pair has run on real machines.
 
 ## What the owner measures
 
@@ -33,6 +33,11 @@ A resting relay is `Warming` in the roster, so neither that record nor clients h
 
 **A cell of real machines showed the same.** Its servers were 65 to 80% busy, and the list changed some 30 times a minute. Trips took 1 to 2 ms with no load, and 4 to 20 at 5,900 a second.
 At 8,850 the slowest took 55 to 96 and the quickest 5. A relay that rested fell to 5 ms at once, and others rose in its place. So **the delay came mostly from load, and not from theft,** which was our wrong guess. That is why the limit is 60%.
+
+**On the whole fleet rests made the team grow.** One or another of the busiest database's relays nearly always rested. That called for a substitute, counted towards the number that was needed, and kept any from leaving.
+It reached 17 relays, 36 to 58% busy. All of their trips then took 7 to 19 ms alike, which points to the owner: it sent 22 MB a second. With ten or twelve, earlier in that run, most had taken 4 to 11.
+Now only one relay's own rest of 10 s calls for a substitute. Relays are aimed at half full in place of 40%, and some leave after 30 s under 40%.
+In [the simulation](fast-processors.md#each-rule-by-itself), which has no rests, that gives the busiest 7.9 in place of 9.4, and its fullest is 0.64 in place of 0.58.
 
 ## Shares
 

@@ -299,7 +299,7 @@ impl<'a> Team<'a> {
         servers: &[Server],
     ) {
         let (present, groups) = (staying(posts), &handovers.planner.groups);
-        let resting = self.paces.resting();
+        let (resting, slowest) = (self.paces.resting(), self.paces.slowest(self.formed.elapsed()));
         let wanted = self.wanted.get_or_insert_default();
         if let RelayCount::Fixed(count) = count {
             if self.entry.tracker.lock().was_asked_lately() {
@@ -326,6 +326,7 @@ impl<'a> Team<'a> {
             failed: &failed,
             dropped: &dropped,
             resting: &resting,
+            slowest: slowest.as_deref(),
         };
         let mut leave = |posts: &mut [Post], address: &str| {
             for post in posts.iter_mut().filter(|it| it.address == address) {

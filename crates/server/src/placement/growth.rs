@@ -16,6 +16,8 @@ use super::{Demand, Reason, Strain};
 const LARGE: f32 = 0.25;
 /// All of a cell's commits wait for etcd's leader. So notable ones leave its machine too, while less than this part is idle.
 const LEFT_TO_LEADER: f32 = 0.4;
+/// On a machine with no more, a notable database is one of hundreds, and there are too few machines to keep those apart.
+const FEW_CORES: f32 = 2.0;
 /// With fewer a second, its work is more likely an import, which will end.
 const FEWEST_REQUESTS: f32 = 150.0;
 /// It goes to more cores if it would have this many times as much room there.
@@ -77,7 +79,7 @@ impl Round<'_> {
     fn is_cramped(&self, demand: &Demand, here: &Account<'_>) -> bool {
         let cores = here.server.cores();
         let is_in_the_way = here.is_beside_leader_of(demand) && here.room() < LEFT_TO_LEADER * cores
-            || here.busiest > demand.cores && cores > 1.0
+            || here.busiest > demand.cores && cores > FEW_CORES
             || self.is_relayed(demand);
         demand.assigned.is_none()
             && demand.requests >= FEWEST_REQUESTS

@@ -26,6 +26,7 @@ const ONE_IN: usize = 3;
 const FIRST_REST: Duration = Duration::from_secs(2);
 const LONGER_EACH_TIME: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_secs(32);
+const LONG_REST: Duration = Duration::from_secs(10);
 /// After so long at work, a relay's next rest is a first one.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 
@@ -100,6 +101,14 @@ impl Paces {
     /// The addresses of those that rest.
     pub fn resting(&self) -> Vec<String> {
         self.0.iter().filter(|(_, it)| it.is_resting).map(|(address, _)| address.clone()).collect()
+    }
+
+    /// The one that has rested for longest, if that is more than any spell of work of its own would explain.
+    pub fn slowest(&self, now: Duration) -> Option<String> {
+        let began =
+            |it: &Pace| it.last_rest.as_ref().filter(|_| it.is_resting).map(|it| it.until - it.length);
+        let (began, address) = self.0.iter().filter_map(|(address, it)| Some((began(it)?, address))).min()?;
+        (now >= began + LONG_REST).then(|| address.clone())
     }
 
     /// Each relay's delay, in milliseconds.

@@ -16,8 +16,10 @@ const HALF_FULL: f32 = 0.5;
 const TOO_FULL: f32 = 0.7;
 /// A slow relay rests only if the typical one of the others is then no fuller.
 const FULLEST_FOR_A_REST: f32 = 0.6;
-/// Relays are added or removed until they would be this full.
-const AIMED_AT: f32 = 0.4;
+/// Relays are added or removed until they would be this full, once the typical one is outside those bounds. Each has to follow
+/// the whole log and costs the owner time, so more than are needed make all of them slower.
+pub(super) const AIMED_AT: f32 = 0.5;
+const BOUNDS: [f32; 2] = [0.4, 0.6];
 /// Below this part of a machine, a database is not what fills that, and could do with less.
 const QUARTER: f32 = 0.25;
 /// A server that is fuller with other work gets a relay only for want of another.
@@ -171,6 +173,8 @@ pub struct Field<'a> {
     pub dropped: &'a [String],
     /// Its relays that [rest](super::Paces).
     pub resting: &'a [String],
+    /// The one of those that has done so for longest, if that is long.
+    pub slowest: Option<&'a str>,
 }
 
 /// What is wrong with a relay, the worst first.
@@ -219,22 +223,24 @@ impl<'a> Field<'a> {
         let (typical, own_part) =
             (median(at_work().map(fullness)) + own_part * (growth - 1.0), own_part * growth);
         let enough_for = |fullness: f32| {
-            (((count - resting) as f32 * fullness / AIMED_AT).ceil() as usize + resting).clamp(FEWEST, MOST)
+            (((count - resting) as f32 * fullness / AIMED_AT).ceil() as usize).clamp(FEWEST, MOST)
         };
-        if count < FEWEST || typical > HALF_FULL && own_part > QUARTER && count < MOST {
+        let most = if growth > 1.0 { AIMED_AT } else { BOUNDS[1] };
+        if count < FEWEST || typical > most && own_part > QUARTER && count < MOST {
             // A job or a busy host fills them for some seconds. So does a backlog, which shows no more than that they are too few.
             let seconds = if typical > TOO_FULL || growth > 1.0 || count < FEWEST { 3 } else { 20 };
-            return Some(Call { urge: Urge::More, count: enough_for(typical).min(2 * count), seconds });
+            return Some(Call {
+                urge: Urge::More,
+                count: enough_for(typical).max(count + 1).min(2 * count),
+                seconds,
+            });
         }
-        if resting > 0 {
-            // That outlasts a first rest.
-            return Some(Call { urge: Urge::Other, count: count + 1, seconds: 4 });
+        if count > FEWEST && (own_part < QUARTER || typical < BOUNDS[0]) {
+            let count = enough_for(typical.min(BOUNDS[0])).min(count - 1);
+            return Some(Call { urge: Urge::Fewer, count, seconds: 30 });
         }
-        if own_part < QUARTER && count > FEWEST {
-            let count = enough_for(typical.max(own_part).min(HAS_ROOM)).min(count - 1);
-            return Some(Call { urge: Urge::Fewer, count, seconds: 60 });
-        }
-        self.misfit(relays).map(|_| Call { urge: Urge::Other, count: count + 1, seconds: 10 })
+        let seconds = if self.slowest.is_some() { 1 } else { 10 };
+        self.misfit(relays).map(|_| Call { urge: Urge::Other, count: count + 1, seconds })
     }
 
     /// It is the machine that has to be full. Relays do nothing for one thread that is.
@@ -281,10 +287,10 @@ impl<'a> Field<'a> {
         servers().count().saturating_sub((whole / room.max(f32::EPSILON)).ceil() as usize)
     }
 
-    /// A relay that rests, or whose machine is slow, is kept waiting by its host, or is taken by other work.
+    /// A relay that has long been resting, or whose machine is slow, is kept waiting by its host, or is taken by other work.
     fn misfit(&self, relays: &[String]) -> Option<&'a Server> {
         let all = relays.iter().filter_map(|it| self.find(it));
-        let rests = |it: &Server| self.resting.contains(&it.address);
+        let rests = |it: &Server| self.slowest == Some(&it.address);
         all.filter(|it| rests(it) || !self.can_bear(it) || it.is_kept_waiting() || fullness(it) > TOO_FULL)
             .max_by(|one, other| {
                 rests(one).cmp(&rests(other)).then(fullness(one).total_cmp(&fullness(other)))

@@ -6,7 +6,7 @@
 //! A database that has relays, or is about to get them, stays where it is, and its neighbours leave.
 
 use super::escape::is_very_busy;
-use super::relaying::{HAS_ROOM, is_candidate};
+use super::relaying::{AIMED_AT, HAS_ROOM, is_candidate};
 use super::round::{Account, BARELY_FITS, FITS, NOTABLE, Round, UNTIL_MEASURED, cheapest};
 use super::tidying::{ROOMY, SHORTEST_STAY};
 use super::{Demand, Reason, Strain};
@@ -24,7 +24,7 @@ const BRIMFUL: f32 = 0.95;
 /// A database that takes less of a machine does not disturb it.
 const NEGLIGIBLE: f32 = 0.002;
 const FELT_BY_A_RELAY: f32 = 0.01;
-/// Nor does any, while a relay or its owner is no fuller than this. Each move stalls its clients.
+/// Nor does any, while the owner of a database with relays is no fuller than this. Each move stalls its clients.
 const AT_EASE: f32 = 0.4;
 /// What counts for and against a server, each as if it were so much fuller.
 const IS_WARM: f32 = -0.3;
@@ -112,7 +112,7 @@ impl<'a> Round<'a> {
                 it.assigned.is_none() && it.cores >= FELT_BY_A_RELAY * here.cores() && !self.is_relayed(it)
             };
             for demand in Vec::from_iter(self.settled_on(from, SHORTEST_STAY).filter(is_in_the_way)) {
-                if self.accounts[from].fullness() <= AT_EASE || !self.has_budget(from) {
+                if self.accounts[from].fullness() <= AIMED_AT || !self.has_budget(from) {
                     break;
                 }
                 let free = self.takers(from).filter(|(_, it)| {

@@ -335,6 +335,7 @@ impl Fleet {
                 failed: &[],
                 dropped: &dropped.clone(),
                 resting: &[],
+                slowest: None,
             };
             let addresses = |relays: &[(usize, u32)]| {
                 Vec::from_iter(relays.iter().map(|(relay, _)| self.machines[*relay].seen.address.clone()))

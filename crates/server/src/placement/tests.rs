@@ -179,6 +179,7 @@ fn a_relay_goes_to_a_fast_processor() {
         failed: &[],
         dropped: &[],
         resting: &[],
+        slowest: None,
     };
     (0..4).for_each(|_| relays.push(field.best_to_add(&relays).unwrap().address.clone()));
     relays.sort();
@@ -221,6 +222,7 @@ fn relays_are_added_early_for_a_load_that_is_rising() {
                 failed: &[],
                 dropped: &[],
                 resting: &[],
+                slowest: None,
             };
             sizer.next(Duration::from_secs(now.into()), &field, &relays, false)
         })
@@ -237,6 +239,7 @@ fn first_change(owner: &Server, servers: &[Server], relays: &[&str]) -> Option<(
         failed: &[],
         dropped: &[],
         resting: &[],
+        slowest: None,
     };
     let (mut sizer, relays) =
         (relaying::Sizer::default(), Vec::from_iter(relays.iter().map(|it| it.to_string())));
@@ -267,6 +270,7 @@ fn a_server_on_its_owners_cores_is_no_use_as_a_relay() {
         failed: &[],
         dropped: &[],
         resting: &[],
+        slowest: None,
     };
     let all = [on("127.0.0.1:2", 1), on("127.0.0.2:1", 1), on("127.0.0.1:2", 2), on("10.0.0.1:1", 1)];
     assert_eq!(all.map(|it| field.can_bear(&it)), [false, false, true, true]);
@@ -296,6 +300,7 @@ fn a_relay_that_has_failed_is_not_replaced_from_its_own_rack() {
         failed: &failed,
         dropped: &[],
         resting: &[],
+        slowest: None,
     };
     assert_eq!(field.best_to_add(&[]).unwrap().address, "far");
 }
@@ -660,4 +665,24 @@ fn where_no_server_has_room_a_database_gets_relays_only_once_it_fills_its_owner(
     let with =
         |own, others| first_change(&server("a", 1.0, &[own]), &[server("b", 1.0, &[others])], &[]).is_some();
     assert_eq!([with(0.55, 0.1), with(0.55, 0.4), with(0.75, 0.4)], [true, false, true]);
+}
+
+/// On real machines the busiest database kept 17 such relays, which doubled each one's delay.
+#[test]
+fn relays_that_are_a_third_full_become_fewer_though_one_rests() {
+    let relays = Vec::from_iter((0..17).map(|it| it.to_string()));
+    let (servers, owner) =
+        (Vec::from_iter(relays.iter().map(|it| relay(it, 70, 0.33))), server("a", 1.0, &[0.7]));
+    let field = relaying::Field {
+        demand: &demand(0.7),
+        owner: &owner,
+        servers: &servers,
+        failed: &[],
+        dropped: &[],
+        resting: &relays[..1],
+        slowest: None,
+    };
+    let mut sizer = relaying::Sizer::default();
+    let change = (0..60).find_map(|now| sizer.next(Duration::from_secs(now), &field, &relays, false));
+    assert_eq!(change, Some(relaying::Change::Resize(11)));
 }

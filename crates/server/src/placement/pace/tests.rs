@@ -75,6 +75,8 @@ fn a_robbed_relay_rests_within_two_seconds_and_comes_back_afterwards() {
         team.stolen[0] = 0.6;
         team.run(2, true);
         assert!(team.paces.resting().contains(&"0".into()), "seed {seed}");
+        assert_eq!(team.paces.slowest(Duration::from_secs(12)), None);
+        assert!(team.paces.slowest(Duration::from_secs(22)).is_some());
         team.stolen[0] = 0.0;
         team.run(40, true);
         assert!(!team.paces.resting().contains(&"0".into()), "seed {seed}");
