@@ -151,6 +151,7 @@ pub struct Scheduler {
     /// How many pages a commit usually allocates.
     growth: f32,
     random: RandomAdvice,
+    trace: trials::Trace,
 }
 
 impl Scheduler {
@@ -353,6 +354,7 @@ impl Scheduler {
                 self.end_unless_slow(id, now);
             }
         }
+        self.trace(now);
         self.pass_stragglers(now);
         self.watch_protected(now);
         self.end_long_drains(now);

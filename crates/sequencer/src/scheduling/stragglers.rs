@@ -48,7 +48,8 @@ impl Scheduler {
             if now <= heard + time_allowed || !self.is_straggler(id, writer) {
                 continue;
             }
-            if !writer.may_be_alive && writer.last_heartbeat <= heard {
+            if super::trials::is_on("TRY_PASS_MORE") {
+            } else if !writer.may_be_alive && writer.last_heartbeat <= heard {
                 // A slow writer that tries again on a new connection looks the same, until its first heartbeat comes.
                 self.stragglers.count = (self.stragglers.count + 1) % ONE_IN;
                 if self.stragglers.count == 0 {
@@ -58,7 +59,9 @@ impl Scheduler {
             } else if now <= heard.max(writer.last_heartbeat) + UNTIL_HEARTBEAT {
                 continue;
             }
-            self.stragglers.credit -= COMMITS_FOR_EACH;
+            self.stragglers.credit -=
+                if super::trials::is_on("TRY_PASS_MORE") { 24 } else { COMMITS_FOR_EACH };
+            self.trace.passes += 1;
             self.lapse(id, heard, now);
         }
     }
@@ -70,6 +73,10 @@ impl Scheduler {
             finished.take(CROWD).count() == CROWD || self.are_lines_long() && self.has_line_for_lock(id);
         // Those behind it would have to wait for the vacancies before it anyway.
         let is_early = self.allocations.is_behind_spacing(id);
-        holds_up_crowd && !is_early && writer.losses == 0 && !has_much_to_lose && !self.ready.contains(&id)
+        holds_up_crowd
+            && !is_early
+            && writer.losses <= u8::from(super::trials::is_on("TRY_PASS_MORE"))
+            && !has_much_to_lose
+            && !self.ready.contains(&id)
     }
 }

@@ -202,13 +202,14 @@ pub mod spacing {
     pub const MEDIAN_STEPS: u32 = 128;
     /// A lead lasts this many times the difference, since the slowest of a process's steps count.
     pub const LAGS: u32 = 6;
-    pub const LONGEST_LEAD: Duration = Duration::from_millis(300);
-    pub const MOST_LEAD: usize = 512;
+    pub const LONGEST_LEAD: Duration = Duration::from_secs(1);
+    pub const MOST_LEAD: usize = 1536;
+    /// An awaited writer takes one only if the difference is this great, and for no more than so many of its paces.
+    pub const LEAST_LAG_IF_AWAITED: Duration = Duration::from_millis(50);
+    pub const PACES_IF_AWAITED: u32 = 2;
     /// It is turned into places by the mean of about so many gaps between newcomers. One long pause ends all leads for a while.
     pub const GAP_MEMORY: u32 = 128;
     pub const LONGEST_GAP: Duration = Duration::from_secs(10);
-    /// Slow writers too take a vacancy that has waited for so many of those.
-    pub const GAPS_UNTIL_OVERDUE: u32 = 8;
 }
 
 /// Having the database to oneself.

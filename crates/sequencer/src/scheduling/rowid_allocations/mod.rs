@@ -199,6 +199,10 @@ impl RowidAllocations {
 }
 
 impl RowidAllocations {
+    pub fn describe_longest(&self) -> Option<(Option<Option<WriterId>>, String)> {
+        self.lines.values().max_by_key(|line| line.len()).map(Line::describe)
+    }
+
     pub fn table_count(&self) -> usize {
         self.lines.len()
     }

@@ -28,8 +28,8 @@ pub struct Conditions {
     pub rate: Option<f64>,
     /// The time from an answer to the next request, apart from freezes.
     pub step: fn(&mut Rng) -> f64,
-    /// It is longer by this many times the share for which its process's machine is frozen.
-    pub drag: f64,
+    /// It is this many times longer on a host, by its number.
+    pub slowness: fn(usize) -> f64,
     pub log_write: usize,
     /// The share of its time for which a host or a relay is frozen, by its number.
     pub frozen_share: [fn(usize) -> f64; 2],
@@ -237,9 +237,7 @@ impl Model {
             }
         }
         it.hop_time = (self.conditions.step)(&mut self.rng) / 3.0
-            * (1.0
-                + self.conditions.drag
-                    * self.machines[id(writer).link as usize % self.conditions.hosts].share);
+            * (self.conditions.slowness)(id(writer).link as usize % self.conditions.hosts);
         (it.hops, it.times[1]) = ((3, self.now as f64 + it.hop_time), self.now);
         false
     }

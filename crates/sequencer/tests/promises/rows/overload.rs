@@ -11,7 +11,7 @@ const FREEZING: Conditions = Conditions {
     resources: 600,
     rate: None,
     step: |rng| rng.usize(8..=13) as f64,
-    drag: 0.0,
+    slowness: |_| 1.0,
     log_write: 25,
     frozen_share: [|host| if host < 80 { 0.5 } else { 0.0 }, |_| 0.0],
     freeze: |rng| rng.usize(50..=300) as f64,
@@ -38,11 +38,41 @@ const SLOW_CELL: Conditions = Conditions {
 /// One in which three of the applications' machines were robbed.
 const UNEVEN_CELL: Conditions = Conditions {
     step: |rng| log_normal(rng, 8.0, 0.8),
-    drag: 8.0,
+    slowness: |host| [4.9, 2.6, 2.6].get(host).copied().unwrap_or(1.24),
     log_write: 17,
     frozen_share: [|host| [0.49, 0.2, 0.2].get(host).copied().unwrap_or(0.03), |_| 0.01],
     freeze: |rng| log_normal(rng, 20.0, 1.1).min(2000.0),
     ..SLOW_CELL
+};
+
+/// The fleet, in which a few of 150 machines were robbed, and ten had far more threads to run than they could.
+const FLEET: Conditions = Conditions {
+    hosts: 150,
+    threads: 8,
+    step: |rng| log_normal(rng, 9.0, 0.8),
+    slowness: |host| {
+        if host < 10 {
+            15.0
+        } else if host < 20 {
+            2.0
+        } else {
+            1.0
+        }
+    },
+    log_write: 16,
+    frozen_share: [
+        |host| {
+            if host < 3 {
+                0.46
+            } else if host < 10 {
+                0.17
+            } else {
+                0.04
+            }
+        },
+        |_| 0.05,
+    ],
+    ..UNEVEN_CELL
 };
 
 /// A quarter of the processes and a third of the relays are robbed of most of their time, after all have stopped for a moment.
@@ -73,8 +103,13 @@ fn a_line_of_ids_does_not_collapse_under_a_backlog() {
 #[ignore = "it only prints the figures of journal/spacing-of-ids.md"]
 fn figures_of_cells() {
     let offered = Conditions { rate: Some(1400.0), ..UNEVEN_CELL };
-    let cases =
-        [("slow", SLOW_CELL), ("uneven", UNEVEN_CELL), ("uneven, 1,400", offered), ("robbed", ROBBED)];
+    let cases = [
+        ("slow", SLOW_CELL),
+        ("uneven", UNEVEN_CELL),
+        ("uneven, 1,400", offered),
+        ("fleet", FLEET),
+        ("robbed", ROBBED),
+    ];
     for (name, conditions) in cases {
         (1..=3).for_each(|seed| println!("{name}: {}", run(Conditions { seed, ..conditions })));
     }

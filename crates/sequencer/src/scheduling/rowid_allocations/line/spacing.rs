@@ -7,7 +7,7 @@
 //! - A writer whose process has lately been much slower than most takes a *lead*: ids so far ahead that it has probably finished
 //!   before anybody stands behind it.
 //!
-//! Such a vacancy that nobody takes costs attempts, as any other does. So each goes to whoever comes once it is overdue. And
+//! Such a vacancy that nobody takes costs attempts, as any other does. So
 //! they are left only in a long line whose writers are interchangeable, which is to say that few *upsets* happen. journal/spacing-of-ids.md has the measurements.
 
 use std::time::{Duration, Instant};
@@ -76,11 +76,16 @@ impl Spacing {
 
     /// How long before its turn a writer should have its ids.
     fn lead_time(&self, stance: &Stance) -> Duration {
-        let is_slow =
-            |pace: &Duration| *pace > self.usual_pace.mul_f32(SLOW).max(self.usual_pace + LEAST_LAG);
-        let pace =
-            stance.pace.filter(|pace| is_slow(pace) && !stance.is_awaited && !self.usual_pace.is_zero());
-        pace.map_or(Duration::ZERO, |pace| ((pace - self.usual_pace) * LAGS).min(LONGEST_LEAD))
+        let Some(pace) = stance.pace.filter(|_| !self.usual_pace.is_zero()) else { return Duration::ZERO };
+        let lag = pace.saturating_sub(self.usual_pace);
+        // The lead of an awaited writer keeps its rows from others. But with none, a very slow one holds up all that are awaited.
+        let (least, most) = if stance.is_awaited {
+            (LEAST_LAG_IF_AWAITED, pace * PACES_IF_AWAITED)
+        } else {
+            (LEAST_LAG, LONGEST_LEAD)
+        };
+        let is_slow = lag > least && pace > self.usual_pace.mul_f32(SLOW);
+        if is_slow { (lag * LAGS).min(most).min(LONGEST_LEAD) } else { Duration::ZERO }
     }
 }
 
@@ -133,6 +138,19 @@ impl Line {
         self.slots.iter().any(|slot| slot.holder.is_overdue(moment))
     }
 
+    pub fn describe(&self) -> (Option<Option<WriterId>>, String) {
+        let Spacing { gap, usual_pace, upsets, .. } = &self.spacing;
+        let (holders, window) = (self.slots.iter().filter_map(Slot::writer).count(), self.window.size());
+        let (is_off, is_closed) = (upsets.exceeds(UPSETS), self.holder_without_limit().is_some());
+        let length = self.len();
+        (
+            self.slots.front().map(Slot::writer),
+            format!(
+                "length {length} holders {holders} window {window} gap {gap:.1?} usual {usual_pace:.0?} spacing_off {is_off} closed {is_closed}"
+            ),
+        )
+    }
+
     /// Lets anybody take the places that have been kept for long enough.
     pub(super) fn give_up_kept_places(&mut self, now: Instant, news: &mut News) {
         for slot in &mut self.slots {
@@ -154,17 +172,11 @@ impl Line {
         })
     }
 
-    /// How many of those it leaves to quicker writers. None if those have ceased to come.
+    /// How many of those it leaves to quicker writers.
     fn lead(&self, count: u32, stance: &Stance) -> usize {
         let time = self.spacing.lead_time(stance);
-        if time.is_zero() || !self.may_be_spaced(count) {
-            return 0;
-        }
-        let Spacing { gap, .. } = self.spacing;
-        let lately = stance.now.checked_sub(gap * GAPS_UNTIL_OVERDUE).unwrap_or(stance.now);
-        let is_overdue =
-            self.places_for(count, stance).any(|place| self.slots[place].holder.is_overdue(lately));
-        if is_overdue { 0 } else { (time.div_duration_f32(gap) as usize).min(MOST_LEAD) }
+        let has_lead = !time.is_zero() && self.may_be_spaced(count);
+        if has_lead { (time.div_duration_f32(self.spacing.gap) as usize).min(MOST_LEAD) } else { 0 }
     }
 
     fn may_be_spaced(&self, count: u32) -> bool {
