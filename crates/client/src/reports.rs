@@ -4,7 +4,7 @@
 //! its owner would get more reports than commits. So there a process sends the sum of its connections' reports, once a second.
 //! journal/packets.md has the figures.
 
-use std::sync::{LazyLock, Mutex};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -17,8 +17,6 @@ use crate::lock;
 use crate::net::{Departure, Remote};
 
 const SUM_EVERY: Duration = Duration::from_secs(1);
-
-static TRY_OWN_REPORTS: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRY_OWN_REPORTS").is_some());
 
 #[derive(Default)]
 pub struct Report {
@@ -45,7 +43,7 @@ pub struct Reports(Mutex<HashMap<DatabaseId, (Report, Instant)>>);
 impl Reports {
     /// Sends a connection's report, or leaves it to go with a later one.
     pub fn add(&self, report: Report, remote: &mut Remote, departure: Departure) {
-        if !remote.has_relays() || *TRY_OWN_REPORTS {
+        if !remote.has_relays() {
             self.flush(remote, departure);
             report.send(remote, departure);
         } else if let Some(sum) = self.gather(remote.database(), report, Instant::now()) {

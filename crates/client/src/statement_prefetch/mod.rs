@@ -140,9 +140,7 @@ impl StatementPrefetcher {
         let at_hand = |page| was_read(page).cloned().or_else(|| cached(page)).filter(|_| !is_shut(page));
         let mut lookups = Vec::new();
         // A leaf that comes with a lock keeps others out.
-        static TRY_ONE_LEAF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("TRY_ONE_LEAF").is_some());
-        let runs_on = !matches!(occasion, Occasion::AdvisoryLock(_)) && !*TRY_ONE_LEAF;
+        let runs_on = !matches!(occasion, Occasion::AdvisoryLock(_));
         key_model.foresee(&values.values(), (WORTH_FOLLOWING, runs_on), &at_hand, |tree, odds, key, end| {
             let (from, is_cached) = match end {
                 End::Missing(page) if !is_shut(page) => (page, false),
