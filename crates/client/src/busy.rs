@@ -15,6 +15,9 @@ use crate::net::{Hindrance, Network, Permit};
 /// An answer that comes this soon doesn't trouble the application's busy handler.
 pub const GRACE: Duration = Duration::from_millis(40);
 
+/// The longest that a thread sleeps at a gate without a look at its busy handler.
+const LONGEST_NAP: Duration = Duration::from_secs(1);
+
 /// How long the caller will wait for a turn.
 pub trait BusyHandler {
     /// Asked once a wait has lasted a while: how much longer from when it returns, or `None` to stop waiting.
@@ -97,6 +100,9 @@ pub struct BusyWait<'a> {
     /// What the handler has allowed in all, and how much of that is still to be handed on.
     allowed: Duration,
     unused: Duration,
+    /// Whether the handler has given up, and whether it does its own sleeping.
+    is_used_up: bool,
+    sleeps: bool,
     /// Its database, if it may be refused before its time.
     refusable_at: Option<DatabaseId>,
     permit: Option<Permit>,
@@ -106,8 +112,18 @@ pub struct BusyWait<'a> {
 
 impl<'a> BusyWait<'a> {
     pub fn new(handler: &'a mut dyn BusyHandler) -> Self {
-        let (allowed, unused, refusable_at, permit, ended_by) = Default::default();
-        Self { handler, began: Instant::now(), allowed, unused, refusable_at, permit, ended_by }
+        let (allowed, unused, is_used_up, sleeps, refusable_at, permit, ended_by) = Default::default();
+        Self {
+            handler,
+            began: Instant::now(),
+            allowed,
+            unused,
+            is_used_up,
+            sleeps,
+            refusable_at,
+            permit,
+            ended_by,
+        }
     }
 
     /// The same for one that may be refused early.
@@ -161,6 +177,22 @@ impl<'a> BusyWait<'a> {
         self.began + self.allowed - self.unused
     }
 
+    /// For how long the handler will probably have nothing to say, if it has lately shown this much `patience`.
+    pub fn nap(&self, patience: Duration) -> Duration {
+        let waited = self.began.elapsed();
+        waited.min(patience.saturating_sub(waited)).min(LONGEST_NAP)
+    }
+
+    /// How long the handler is known to wait, if it was known to wait for `before`. One that sleeps may count its calls, and
+    /// not the time.
+    pub fn patience(&self, before: Duration) -> Duration {
+        match self {
+            Self { sleeps: true, .. } => Duration::ZERO,
+            Self { is_used_up: true, .. } => self.allowed,
+            _ => self.allowed.max(before),
+        }
+    }
+
     /// Whether the handler lets the request have waited so long.
     fn allows(&mut self, time: Duration) -> bool {
         while self.allowed < time {
@@ -175,7 +207,9 @@ impl<'a> BusyWait<'a> {
 
     fn ask(&mut self) -> Option<Duration> {
         let asked = Instant::now();
-        self.handler.more().inspect(|more| self.allowed += asked.elapsed() + *more)
+        let more = self.handler.more().inspect(|more| self.allowed += asked.elapsed() + *more);
+        (self.is_used_up, self.sleeps) = (more.is_none(), self.sleeps || more == Some(Duration::ZERO));
+        more
     }
 }
 
@@ -230,4 +264,25 @@ impl WaitForRoom {
         while Instant::now() < until && self.pause(busy_handler).is_some() {}
         Some(())
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_thread_naps_only_within_the_time_that_its_handler_has_last_allowed() {
+    let (second, none) = (Duration::from_secs(1), Duration::ZERO);
+    let patience = |pieces: &[Duration], waited| {
+        let mut pieces = pieces.iter().copied();
+        let handler = &mut || pieces.next();
+        let mut wait = BusyWait::new(handler);
+        wait.allows(waited);
+        wait.patience(600 * second).as_secs() / 100
+    };
+    assert_eq!(patience(&[100 * second; 9], 850 * second), 9);
+    assert_eq!(patience(&[100 * second; 9], second), 6);
+    assert_eq!(patience(&[100 * second; 2], 850 * second), 2);
+    assert_eq!(patience(&[100 * second, none], 850 * second), 0);
+
+    let handler = &mut NoWait;
+    let wait = BusyWait { began: Instant::now() - 3 * second, ..BusyWait::new(handler) };
+    assert_eq!([none, 3 * second, 600 * second].map(|it| wait.nap(it)), [none, none, LONGEST_NAP]);
 }

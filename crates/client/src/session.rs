@@ -90,6 +90,8 @@ pub struct ClientSession {
     /// What kept its last transaction from beginning, if that was more than other writers.
     pub hindrance: &'static str,
     quickest_answer: Duration,
+    /// How long its busy handler has lately been seen to wait.
+    patience: Duration,
 }
 
 /// An owner that has let a writer wait for this long, and has answered probes meanwhile, was serving.
@@ -118,6 +120,7 @@ impl ClientSession {
             stats: Stats::default(),
             hindrance: "",
             quickest_answer: Duration::MAX,
+            patience: Duration::ZERO,
         }
     }
 
@@ -284,7 +287,7 @@ impl ClientSession {
                 break Err(error);
             }
         };
-        self.hindrance = wait.ended_by;
+        (self.hindrance, self.patience) = (wait.ended_by, wait.patience(self.patience));
         if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::PredicateLocked)) {
             self.remote.stop_keeping_alive();
         }
@@ -388,6 +391,7 @@ impl ClientSession {
             self.remote.take_up_offer();
         }
         let outcome = loop {
+            self.remote.nap = wait.nap(self.patience);
             let fresh = self.remote.has_passed_gate().then(|| self.brought_up_to_date(request)).flatten();
             let outcome =
                 match self.remote.poll_send(fresh.as_ref().unwrap_or(request), begins(request), deadline) {

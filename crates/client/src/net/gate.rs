@@ -132,7 +132,8 @@ impl Place {
     pub fn wait(&self, limit: Duration) -> Result<(), Cause> {
         let look = || lock(&self.gate.state).look(self.number, Instant::now());
         look().or_else(|_| {
-            thread::park_timeout(limit);
+            let until_room = lock(&self.gate.state).until_room_for(self.number, Instant::now());
+            thread::park_timeout(until_room.map_or(limit, |it| it.min(limit)));
             look()
         })
     }
@@ -209,10 +210,18 @@ impl State {
         }
     }
 
+    /// When time alone will let one in. Only the first in line watches for that, and is woken as it becomes the first.
+    fn until_room_for(&self, number: u64, now: Instant) -> Option<Duration> {
+        self.line.front().filter(|(first, _)| *first == number)?;
+        let admitted = self.inside.first().map(|(_, since)| *since + ADMITTED_AFTER);
+        Some(self.shut_until.filter(|until| now < *until).or(admitted)?.saturating_duration_since(now))
+    }
+
     fn leave(&mut self, number: u64, now: Instant) {
         self.inside.retain(|(other, _)| *other != number);
         if let Ok(place) = self.line.binary_search_by_key(&number, |(other, _)| *other) {
             self.line.remove(place);
+            self.line.front().filter(|_| place == 0).inspect(|(_, next)| next.unpark());
         }
         self.let_in(now);
     }
@@ -220,6 +229,7 @@ impl State {
     fn let_in(&mut self, now: Instant) {
         let admitted = self.inside.extract_if(.., |(_, since)| now >= *since + ADMITTED_AFTER).count();
         (0..admitted).for_each(|_| self.widen(now));
+        let waiting = self.line.len();
         while self.inside.len() < self.limit as usize
             && self.shut_until.is_none_or(|until| now >= until)
             && let Some((number, thread)) = self.line.pop_front()
@@ -227,7 +237,10 @@ impl State {
             self.inside.push((number, now));
             thread.unpark();
         }
-        if !self.line.is_empty() {
+        if let Some((_, first)) = self.line.front() {
+            if self.line.len() < waiting {
+                first.unpark();
+            }
             self.needed_until = self.needed_until.max(Some(now + OPEN_AFTER));
         }
     }
@@ -245,6 +258,18 @@ mod tests {
             state.leave(*number, now);
         }
         inside.len()
+    }
+
+    #[test]
+    fn the_first_in_line_sleeps_until_time_makes_room() {
+        let (mut state, now) = (State::default(), Instant::now());
+        state.narrow(1.0, now);
+        let numbers = [(); 3].map(|()| state.join(now));
+        assert_eq!(numbers.map(|it| state.until_room_for(it, now)), [None, Some(ADMITTED_AFTER), None]);
+        state.shut_until = Some(now + OPEN_AFTER);
+        state.leave(numbers[0], now);
+        assert_eq!(state.until_room_for(numbers[1], now), Some(OPEN_AFTER));
+        assert_eq!(state.look(numbers[1], now + OPEN_AFTER), Ok(()));
     }
 
     fn crowded(mut state: State, now: Instant) -> State {

@@ -59,6 +59,8 @@ pub struct Remote {
     course: Arc<Course>,
     /// Whether a relay has refused the request in hand, which the owner may yet grant.
     shuns_relays: bool,
+    /// For how long a request may sleep at the gate, as far as its busy handler is concerned.
+    pub nap: Duration,
     handle: Handle,
     /// The version that the open transaction reads.
     snapshot: Option<Version>,
@@ -105,6 +107,7 @@ impl Remote {
             route: course.route.clone(),
             course,
             shuns_relays: false,
+            nap: Duration::ZERO,
             handle,
             snapshot: None,
             located_amid: None,

@@ -158,7 +158,8 @@ impl Remote {
             return Poll::Ready(());
         };
         // A thread is woken as its turn comes, so it looks up only for the sake of its busy timeout.
-        let cause = place.wait((deadline.began().elapsed() / 8).clamp(SLICE / 2, 5 * SLICE)).err();
+        let cause =
+            place.wait((deadline.began().elapsed() / 8).clamp(SLICE / 2, 5 * SLICE).max(self.nap)).err();
         self.place = Some((place, cause));
         deadline.skip();
         Poll::Pending
