@@ -177,15 +177,15 @@ impl<'a> BusyWait<'a> {
         self.began + self.allowed - self.unused
     }
 
-    /// For how long the handler will probably have nothing to say, if it has lately shown this much `patience`.
-    pub fn nap(&self, patience: Duration) -> Duration {
+    /// For how long the handler will probably have nothing to say, if it has lately waited for `known_timeout`.
+    pub fn nap(&self, known_timeout: Duration) -> Duration {
         let waited = self.began.elapsed();
-        waited.min(patience.saturating_sub(waited)).min(LONGEST_NAP)
+        waited.min(known_timeout.saturating_sub(waited)).min(LONGEST_NAP)
     }
 
     /// How long the handler is known to wait, if it was known to wait for `before`. One that sleeps may count its calls, and
     /// not the time.
-    pub fn patience(&self, before: Duration) -> Duration {
+    pub fn known_timeout(&self, before: Duration) -> Duration {
         match self {
             Self { sleeps: true, .. } => Duration::ZERO,
             Self { is_used_up: true, .. } => self.allowed,
@@ -270,17 +270,17 @@ impl WaitForRoom {
 #[test]
 fn a_thread_naps_only_within_the_time_that_its_handler_has_last_allowed() {
     let (second, none) = (Duration::from_secs(1), Duration::ZERO);
-    let patience = |pieces: &[Duration], waited| {
+    let known_timeout = |pieces: &[Duration], waited| {
         let mut pieces = pieces.iter().copied();
         let handler = &mut || pieces.next();
         let mut wait = BusyWait::new(handler);
         wait.allows(waited);
-        wait.patience(600 * second).as_secs() / 100
+        wait.known_timeout(600 * second).as_secs() / 100
     };
-    assert_eq!(patience(&[100 * second; 9], 850 * second), 9);
-    assert_eq!(patience(&[100 * second; 9], second), 6);
-    assert_eq!(patience(&[100 * second; 2], 850 * second), 2);
-    assert_eq!(patience(&[100 * second, none], 850 * second), 0);
+    assert_eq!(known_timeout(&[100 * second; 9], 850 * second), 9);
+    assert_eq!(known_timeout(&[100 * second; 9], second), 6);
+    assert_eq!(known_timeout(&[100 * second; 2], 850 * second), 2);
+    assert_eq!(known_timeout(&[100 * second, none], 850 * second), 0);
 
     let handler = &mut NoWait;
     let wait = BusyWait { began: Instant::now() - 3 * second, ..BusyWait::new(handler) };

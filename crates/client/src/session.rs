@@ -91,7 +91,7 @@ pub struct ClientSession {
     pub hindrance: &'static str,
     quickest_answer: Duration,
     /// How long its busy handler has lately been seen to wait.
-    patience: Duration,
+    known_timeout: Duration,
 }
 
 /// An owner that has let a writer wait for this long, and has answered probes meanwhile, was serving.
@@ -120,7 +120,7 @@ impl ClientSession {
             stats: Stats::default(),
             hindrance: "",
             quickest_answer: Duration::MAX,
-            patience: Duration::ZERO,
+            known_timeout: Duration::ZERO,
         }
     }
 
@@ -287,7 +287,7 @@ impl ClientSession {
                 break Err(error);
             }
         };
-        (self.hindrance, self.patience) = (wait.ended_by, wait.patience(self.patience));
+        (self.hindrance, self.known_timeout) = (wait.ended_by, wait.known_timeout(self.known_timeout));
         if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::PredicateLocked)) {
             self.remote.stop_keeping_alive();
         }
@@ -391,7 +391,7 @@ impl ClientSession {
             self.remote.take_up_offer();
         }
         let outcome = loop {
-            self.remote.nap = wait.nap(self.patience);
+            self.remote.nap = wait.nap(self.known_timeout);
             let fresh = self.remote.has_passed_gate().then(|| self.brought_up_to_date(request)).flatten();
             let outcome =
                 match self.remote.poll_send(fresh.as_ref().unwrap_or(request), begins(request), deadline) {
