@@ -58,6 +58,7 @@ pub struct Follower {
     copies: Copies,
     /// The pages that were written up to this version have been brought into the cache.
     built_through: Version,
+    builds_written: bool,
     preload: Preload,
 }
 
@@ -160,6 +161,7 @@ impl Follower {
             prover: None,
             copies: Copies::default(),
             built_through: Version(0),
+            builds_written: true,
             preload: Preload::default(),
         }
     }
@@ -179,6 +181,16 @@ impl Follower {
     /// Spares its takeover these reads, if they have just been made.
     pub fn after(self, approach: Option<Approach>) -> Self {
         Self { approach, ..self }
+    }
+
+    /// Says whether its steps bring the pages that have been written into the cache. At first they do.
+    pub fn set_builds_written(&mut self, builds_written: bool) {
+        self.builds_written = builds_written;
+    }
+
+    /// Whether the database is too large for [`Self::preload`].
+    pub fn is_large(&self) -> bool {
+        self.versions.as_ref().is_some_and(|versions| !Preload::fits(versions))
     }
 
     /// Has the next step copy again whatever the disk has dropped since.
@@ -211,7 +223,7 @@ impl Follower {
         }
         let is_copied = self.copies.published.iter().all(|layer| self.copies.has(layer));
         // One that is in no hurry follows many databases, whose pages would push out those that its server is asked for.
-        if is_copied && !self.copies.pace.is_leisurely.load(Relaxed) {
+        if is_copied && self.builds_written && !self.copies.pace.is_leisurely.load(Relaxed) {
             self.build_written_pages(&versions).await?;
         }
         Ok(is_copied && self.has_compared_stores())

@@ -27,13 +27,17 @@ pub enum Preloaded {
 }
 
 impl Preload {
+    pub(crate) fn fits(versions: &Versions) -> bool {
+        versions.head().shape.file_size() <= versions.archive.options.cache_bytes / 4
+    }
+
     /// Reads the next few pages, if any are left.
     pub async fn step(&mut self, versions: &Versions) -> Result<Preloaded, Error> {
         let (head, latest) = {
             let state = versions.state.read();
             (state.head, (state.cache_generation, state.reshaped))
         };
-        if head.shape.file_size() > versions.archive.options.cache_bytes / 4 {
+        if !Self::fits(versions) {
             return Ok(Preloaded::Never);
         }
         let since = *self.since.get_or_insert(latest);

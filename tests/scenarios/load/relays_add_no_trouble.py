@@ -25,7 +25,7 @@ from rig.script import CONTROL, give_up, in_thread, leave, need, verdict
 from rig.stores import connect
 
 ROWS, SECONDS = 500_000, 70
-# Each database has a period of its own for its folds, and a move starts that anew.
+# A fold's time varies by itself, and a move delays it.
 LAG_SLACK = 15
 
 

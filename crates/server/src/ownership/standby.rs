@@ -136,8 +136,12 @@ impl Followed {
         Arc::strong_count(&self.as_relay) > 1
     }
 
+    fn is_standby(&self) -> bool {
+        Arc::strong_count(&self.as_standby) > 1
+    }
+
     fn is_in_use(&self) -> bool {
-        self.is_relayed() || Arc::strong_count(&self.as_standby) > 1
+        self.is_relayed() || self.is_standby()
     }
 
     async fn promoted(&self) {
@@ -328,6 +332,9 @@ impl Standbys {
             if followed.is_summoned.swap(false, Relaxed) {
                 follower.check_copies();
             }
+            // Each relay would read every page that a batch has changed, though few of those are wanted again.
+            let only_relays = followed.is_preloaded.load(Relaxed) && !followed.is_standby();
+            follower.set_builds_written(!(only_relays && follower.is_large()));
             let is_routine = duty != Duty::Succeed && followed.is_warm.load(Relaxed);
             match unhurried_if(is_routine, follower.step()).await {
                 Ok(_) if followed.is_summoned.load(Relaxed) => {}
@@ -356,8 +363,8 @@ impl Standbys {
                     _ => {}
                 }
             }
-            // One that only relays leaves its cores to its clients.
-            if duty > least {
+            // A relay leaves its cores to its clients, unless it is next in line and would then have to hash from the packs.
+            if duty > least || duty == Duty::Close && followed.is_standby() && follower.is_large() {
                 _ = timeout(FOLLOW_EVERY, in_spare_time(Arc::new(|| 0.0), follower.prove())).await;
             }
             let pause = match duty {
