@@ -27,8 +27,6 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const PAGES_FOR_A_MISS: u64 = 64;
 /// So each page that memory lacks earns the file so many writes of changed pages. Beyond that they are only struck out.
 const WRITES_FOR_A_READ: u64 = 16;
-static TRY_WRITE_ALL_PRESENT: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("TRY_WRITE_ALL_PRESENT").is_some());
 /// Filling leaves requests less to do, so it rests for only a quarter as long as other work.
 const URGENCY: f64 = 0.75;
 
@@ -152,7 +150,7 @@ impl Keeper {
             on_disk(move || file.clear()).await?;
             changed.clear();
         }
-        self.is_sparing = changed.len() > self.earned && !*TRY_WRITE_ALL_PRESENT;
+        self.is_sparing = changed.len() > self.earned;
         self.earned = self.earned.saturating_sub(changed.len());
         if self.is_sparing {
             let (file, stale) = (self.file.clone(), std::mem::take(&mut changed));
