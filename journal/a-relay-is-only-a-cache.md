@@ -30,3 +30,19 @@ An answer that waits 2 s for its pages goes to the owner. A fold is due 4 s earl
 `load/relays_add_no_trouble` draws a slow pack store, slow links, moves, large commits, and pauses and cuts of other servers. It runs each seed with two relays and with none, and compares errors, moves and the folds' lag.
 
 It failed on the first version of this change, in which only a writer's statement had a limit at a relay. In seed 2 a read waited 20 s at a relay and got an I/O error, and four writers were busy. Folds were also 10 and 18 s further behind than without relays.
+
+With the limit for all answers and the earlier fold, the errors were gone, but seeds 1 and 2 were still 16 and 33 s further behind. A further run of seed 2 had one busy error. The lag grew after a move: a standby that was also a relay never hashed,
+so as the new owner it read every replaced page from the packs before its first fold. And every relay read each page that a batch had changed. Now, for a database that is too large to be read into memory, the standby does both and the other relays neither.
+The two were not tried apart. In one run of seeds 1 to 3 the lag was then 45, 46 and 42 s, against 46, 46 and 45 without relays, with no error and no move. All three seeds drew the pack store of 10 ms.
+
+## A paused owner
+
+A new owner used to close a relay's trunk until it had taken over, and the relay then waited for a verdict on its lease. The trunk now waits for the takeover. **That showed no gain.**
+These are the longest writes of `scripts/bench-relays --rate 5900 --warmup 8 --seconds 6 --faults pause-owner`, run in turn on 32 cores that ran nothing else. The aim is 1,500 ms.
+
+| | ms |
+| --- | --- |
+| d023cb0e | 1,688; 1,319; 1,671 |
+| with all of these changes, and others' of the same day | 1,163; 1,663; 1,786 |
+
+Neither came near the 3.9 s of 0.2.0. But that run had three other faults before the pause, and these had none, and began with four relays.

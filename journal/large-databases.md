@@ -99,3 +99,20 @@ Unlike `integrity_check`, it does not look for duplicates in a unique index.
 Some 140 indexes with overflow keys, unique or not, were dropped beside three writers with savepoints and two batch jobs, at pages of 512, 1,024 and 4,096 bytes. The runs had kills, moves, relays, purges, a follower, or a server of 0.1.0.
 `integrity_check`, the sums and the acknowledged rows were right, and so were earlier versions and a fork. Half of the runs ended with `verify --all`, which passed, on the follower and under 0.1.0 too.
 One false error showed: a drop is busy if its database moves to a server of 0.1.0 meanwhile. The databases were small, so reads from a cold disk were not tried.
+
+## A second run at full size
+
+It had the same 21.2 GB, Ceph, two relays and disk caches of 20 GB in `tmpfs`, which began empty, but two windows and not three. Each build ran once on 32 cores that ran nothing else, the newer first and the older on the database that this left.
+
+| | served of 5,900 | rows that the batches changed | aborts | the servers' µs for a transaction |
+| --- | --- | --- | --- | --- |
+| d023cb0e | 5,065 | 0.93 million | 1.0% | 3,635 |
+| after [a relay is only a cache](a-relay-is-only-a-cache.md) | **4,573** | 1.65 million | 0.35% | 3,011 |
+
+**Both miss the rate, and the newer by more.** The batches never pause, and made 77% more once their commits no longer read page by page. That may be where the main job's share went, but no run held them to one rate.
+The newer build also does not fill a file that has no room for the whole database, as here, and that was not tried apart either. It served 5,855 in its fourth quarter of a minute, and then fell to some 4,300.
+
+At 140 s the machine was 37% idle, and Ceph nearly so, where its OSDs had taken three cores under the older build. The servers' background threads took nine cores, and their largest item was the kernel's waking of threads:
+`tmpfs` refuses reads that must not wait, so each goes to a thread of its own. That is the next thing to measure, on a real disk.
+
+The newer build's run had no wrong answer. The older one's reader of the first snapshot is no check, since it compares with the source file, which the first run had left behind. The whole file was not checked afterwards.
