@@ -42,7 +42,7 @@ Each cell has the median and range of commits a second. The second build had onl
 | `bank` | 1,592 (1,306 to 1,703) | 1,509 (1,435 to 1,549) | 1,304 (1,103 to 1,359) | 1,283 (1,184 to 1,307) |
 | `orm` | 5,066 (4,723 to 5,200) | 5,078 (5,078 to 5,141) | 5,117 (4,930 to 5,245) | 5,348 (5,045 to 5,385) |
 
-- **`search` had the worst gap,** and the third rule is for it. Its processes make so few requests that they are still young when they are counted as warm.
+- **`search` had the worst gap,** and the third rule is for it. That rule has not been timed. Its processes make so few requests that they are still young when they are counted as warm.
 - **`rare-writers` stays at 0.7 of 0.1.0, and that is a trade.** Its checks and its rare writes are the same up to the write, so nothing can tell them apart. Such writes are 1.2% of the requests.
   In 0.1.0, 1.0 to 1.1% of attempts were busy among warm processes, and now 0.2 to 0.3% are. The checks wait for their locks, and meanwhile their process makes no move.
 - **`reports` is at 0.9 and 0.94.** We guess that this is the cost of following a young reader's queries as rows, which saves a rare writer's first attempt.
