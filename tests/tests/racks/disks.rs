@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use pagefold_store::etcd::{Credentials, MemberClient};
-use pagefold_store::{CommitStore, Etcd, Op, Write};
+use pagefold_store::{CommitStore, Etcd, Op, StoreError, Write};
 use pagefold_tests::output;
 
 use crate::site::{Site, host, until};
@@ -63,8 +63,21 @@ fn store(group: usize) -> Etcd {
 }
 
 fn put(group: usize, key: &'static str) {
+    put_often(group, key, 1);
+}
+
+/// With one client, since each that knows only a follower first spends 1.5 s on looking for the leader.
+fn put_often(group: usize, key: &'static str, times: usize) {
     let write = || Write { guards: Vec::new(), ops: vec![Op::Put(key.into(), "".into())] };
-    until(|| run(async { store(group).write(vec![write()]).await }));
+    until(|| {
+        run(async {
+            let store = store(group);
+            for _ in 0..times {
+                store.write(vec![write()]).await?;
+            }
+            Ok::<_, StoreError>(())
+        })
+    });
 }
 
 fn has(group: usize, key: &'static str) -> Result<bool, String> {
@@ -199,7 +212,7 @@ fn a_group_that_is_founded_anew_takes_nothing_from_a_machine_of_the_old_one() {
 #[test]
 fn both_groups_go_on_without_a_machine_whose_disks_are_swapped() {
     let Some(mut site) = start(3, &[0, 1]) else { return };
-    (0..200).for_each(|_| put(0, "test/first"));
+    put_often(0, "test/first", 200);
     put(1, "test/second");
     let swap = |site: &Site| {
         let (first, second, aside) = (disk(site, 0, 0), disk(site, 0, 1), site.path("aside"));

@@ -51,9 +51,14 @@ impl OwnEtcd {
 
     /// Calls a method through etcd's JSON gateway, with a request that Python evaluates.
     fn ask(&self, method: &str, request: &str) -> bool {
+        self.ask_often(method, request, 1)
+    }
+
+    fn ask_often(&self, method: &str, request: &str, times: usize) -> bool {
         let program = format!(
             "import json, urllib.request as r; \
-             r.build_opener(r.ProxyHandler({{}})).open('{}/v3/{method}', json.dumps({request}).encode())",
+             body = json.dumps({request}).encode(); \
+             [r.build_opener(r.ProxyHandler({{}})).open('{}/v3/{method}', body) for _ in range({times})]",
             self.url
         );
         Command::new("python3").args(["-c", &program]).output().unwrap().status.success()
@@ -130,7 +135,8 @@ fn an_etcd_whose_file_has_reached_the_quota_is_defragmented_and_its_alarm_cleare
     let pagefold = Pagefold::serve_with(&["--etcd", &etcd.url]);
     let shop = pagefold.open("shop");
     shop.run("CREATE TABLE t(a)");
-    eventually("etcd is full", || !etcd.ask("kv/put", "dict(key='anVuaw==', value='A' * 2000000)"));
+    // Faster than etcd compacts, which a process for each put is not on a busy machine.
+    eventually("etcd is full", || !etcd.ask_often("kv/put", "dict(key='anVuaw==', value='A' * 2000000)", 50));
     assert!(etcd.ask("kv/deleterange", "dict(key='anVuaw==')"));
     eventually("etcd takes puts again", || {
         shop.execute("INSERT INTO t VALUES (1)", []).is_ok()
