@@ -30,7 +30,7 @@ The third had these:
 | --- | --- |
 | The replay with loose ids, in round 662 | An interruption hid a loss, and a `RELEASE` of no savepoint then succeeded in the stand-in, as documented. Nothing was saved. The replay now ends such an attempt. The round's course depends on timing, and two repeats did not take it. |
 | `packages/function_returns_only_if_saved` | It demanded a success that [can lose an update](bugs/function-writes-after-own-empty-commit.md). |
-| `a_busy_database_fails_over_and_is_read_whole_while_the_pack_store_hangs` | **Not explained.** Commits did not go on after the failover, at a load of over 100. It passed in the second run, and in 126 repeats. |
+| `a_busy_database_fails_over_and_is_read_whole_while_the_pack_store_hangs` | Commits did not go on after the failover, at a load of over 100. [A likely cause was found later](bugs/cold-server-takes-database-from-standby.md). It passed in the second run, and in 126 repeats. |
 
 The first two were mended and passed alone. The whole suite was not run again after that.
 

@@ -158,3 +158,58 @@ In a new clone on 32 cores, with Debian's packages installed, `.ci/run` took 17 
 A release build at the lowest priority ran beside its last four minutes. The cores were busy, with a load of over 100, for the first half of the tests, so the rest must come from less work and not from more slots.
 The run before it, on 06eccb2b, failed nine tests: [two for the new rule on failed transactions](failed-stays-failed.md#found-by-the-whole-suite), and seven scripts that had lost their earlier build in the move.
 `scripts/test merge` has not been timed.
+
+## A suite that starved itself
+
+Four whole runs in a row each failed one to three different tests. Alone on 32 cores the suite reached a load of 150.
+
+### Who takes the processor
+
+These are processor seconds of a test and all its descendants, by `perf stat`. They were taken at a load of 60 to 120 from other work, twelve slots at a time, so the elapsed times are too long for an idle machine.
+
+| tests | processor | elapsed | cores for each test |
+| --- | --- | --- | --- |
+| 643 scripts | 2,200 s | 9,600 s | 0.2 |
+| 24 replays | 1,440 s | 960 s | 1.5 |
+| 2 fault checks | 290 s | 170 s | 1.7 |
+| 56 trials of `failed_requests`, estimated from one | 4,700 s | 5,000 s | 0.9 |
+| 53 with Ceph or whole machines, estimated from eight | 6,000 s | 3,000 s | 2 to 3 |
+| the other 3,045 | 4,800 s | 14,200 s | 0.3 |
+
+That is ten minutes of 32 cores, so the run was not short of processor time. It was spent in the wrong order. The 48 slots assumed two thirds of a core each, but the replays, Ceph and the trials came first, and need about a core for each slot.
+Beside them ran 16 scripts, five other checks and the build of the previous release. One trial that takes 94 s took 303 s, and the longest took 607 s of the 900 at which a test is ended.
+The other checks had `nice`, and so were starved most, though they start servers too. The disk was a small part: in three hours with three whole runs, some task waited for it for 309 s, and for a core for 4,596 s.
+
+| change | what it gains |
+| --- | --- |
+| Each test and each other check runs in a session of its own, which Linux gives an equal share. | On two cores beside twelve busy loops, a script took 5.1 and 2.8 s in their session, and 1.6 and 1.3 s in its own. |
+| The replays and trials have a queue of their own, with a slot for every four cores. | They take 8 cores for about 900 s, and not 40 at the start. |
+| The other queue has a slot for each core, and Ceph may have 16 and not 30. | Ceph takes about 10 cores, and not 20. |
+| The previous release is built before the tests, and four of the five other checks run in turn. | Some ten cores less in the first minutes. |
+
+The peak then computes to 32 cores, and the run to 23 minutes. **Only the first gain was timed, and the whole run was not.**
+
+| option | why not |
+| --- | --- |
+| `nice` for the tests that compute | They have servers with timeouts too, and a limit of 900 s. |
+| a group of nextest for them, in the one queue | They would still hold a quarter of the slots that are sized for tests which wait. A queue says the same more plainly. |
+| the scripts' folders in memory | The disk was not the trouble, and every script's timing would have changed. |
+| less work in the trials | We had guessed that their thousands of databases make the server ever slower. Over 70 s of one, its use of the processor stayed flat. |
+
+### What the failures were
+
+Comparing each test's time across five runs found more than waiting for failures did. A test that takes 6 s or 310 s has a cause.
+
+| test | cause | cure |
+| --- | --- | --- |
+| `clocks/count_begun_ahead_leaps_with_date`: 87 s or 145 s, and once failed | [Servers kept a wrong date](bugs/corrected-dates-stay-wrong.md). | in the server |
+| `a_busy_database_fails_over_and_is_read_whole…` | [A cold server took the database](bugs/cold-server-takes-database-from-standby.md). Repeats found nothing, and freezing the process at random did. | in the server |
+| `both_groups_go_on_without_a_machine…`: 6 s or 310 s | It made 200 clients, and each that knew only a follower looked for the leader for 1.5 s. | one client |
+| `an_etcd_whose_file_has_reached_the_quota…`: 10 s, and once 96 s of its 120 | By our reading it had to fill etcd faster than that compacts, with a Python process for each put. | one process; 4 to 12 s in eight runs |
+| `later_batches_do_not_lock_their_table` | It repeated a busy batch once, which could be busy too. | It needs no repeat. Its bug has since been fixed. |
+| `regions/follow_ends_in_stall_and_stops_source` | Its pauses and its waits for four processes added up. | Each stall goes by the clock. **It still has only about a second to spare**, since a stall of 10 s rightly stops a source. |
+| `cells/retirement_fills_successor` | A cell on a nearly full disk gets no new database. | Both cells have disks of their own. Other tests with several cells may still need a tenth of the disk free. |
+| seven other scripts of open bugs, found by reading all | Each had a pause of 0.05 to 25 s stand for an event, or too few tries. | They wait for the event. Each still shows its bug, and its control does not. |
+| `a_sound_member_is_not_erased_for_failing_to_start`: 9 s, and once 132 s of its 240 | Probably the supervisor's wait of 120 s for a straggler. | none |
+
+In those measurements all 643 scripts passed, and the 3,046 other tests that could run there. The replays remain the likeliest to fail: their threads are not seeded, and two of those four runs took a path that the model lacked.

@@ -7,4 +7,5 @@
   Two such servers each deleted their reports as soon as they had made them, so neither heard the two machines that it takes to change its mind.
 - **Fix.** A report is deleted only if it is old by both the agreed date and the machine's own.
 - **Test.** `servers_whose_dates_are_all_put_right_at_once_go_on_hearing_each_other`, which fails at the first deleted report without the fix.
+  The script's moves then succeeded at once in 8 runs of 8.
 - **Cost.** A server whose own date is behind leaves a dead one's report to the others.
