@@ -19,4 +19,4 @@ A prototype had ignored distrust and the window in every busy table, and let eve
 
 **Tests.** `a_process_that_gives_ids_back_is_counted_on_for_as_long_as_others_take_them`, `a_crowd_does_not_wait_with_one_whose_rows_have_gone_to_another` and `a_few_drops_after_a_long_calm_do_not_keep_a_line_from_growing`, in `crates/sequencer`.
 
-**Cost.** A table that has long been calm may lose up to 32 more attempts before its window stops growing. [spacing-of-ids.md](../spacing-of-ids.md#on-one-machine) has the measurements.
+**Cost.** A table that has long been calm may lose up to 32 more attempts before its window stops growing. [spacing-of-ids.md](../spacing-of-ids.md) has the measurements.
