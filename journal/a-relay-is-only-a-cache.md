@@ -33,7 +33,11 @@ It failed on the first version of this change, in which only a writer's statemen
 
 With the limit for all answers and the earlier fold, the errors were gone, but seeds 1 and 2 were still 16 and 33 s further behind. A further run of seed 2 had one busy error. The lag grew after a move: a standby that was also a relay never hashed,
 so as the new owner it read every replaced page from the packs before its first fold. And every relay read each page that a batch had changed. Now, for a database that is too large to be read into memory, the standby does both and the other relays neither.
-The two were not tried apart. In one run of seeds 1 to 3 the lag was then 45, 46 and 42 s, against 46, 46 and 45 without relays, with no error and no move. All three seeds drew the pack store of 10 ms.
+The two were not tried apart. In one run of seeds 1 to 3 the lag was then 45, 46 and 42 s, against 46, 46 and 45 without relays, with no error and no move. All three seeds drew the pack store of 10 ms, so seeds 7 and 5 were added, with 40 and 150 ms.
+They had 40 and 49 s against 57 and 54, and no error or move. That build also had the change below.
+
+**Batches through relays are still slow on a cold, large database.** Six jobs with S3 at 40 ms made 1,261 batches in 150 s before these changes and 839 after, on a crowded machine; 63 a second were once measured without relays.
+One likely cause is that a read of 100 scattered pages counts as a single miss, so that a relay's file of current pages is filled late. A build that counted each run of neighbours was tried, but both runs of its pair wrote to one log. It was left out.
 
 ## A paused owner
 

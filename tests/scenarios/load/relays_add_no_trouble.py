@@ -2,7 +2,7 @@
 """With relays that really serve, a database has no more errors or moves than without them, and its folds are no further behind.
 
 Each seed draws a slow pack store, a slow link to the owner, and a schedule of moves, large commits and faults of other servers.
-It runs twice, with two relays and with none, on a database that is larger than the caches. SEEDS=4,5 chooses others.
+It runs twice, with two relays and with none, on a database that is larger than the caches. SEEDS=4,6 chooses others.
 
 Control: neither run has relays.
 """
@@ -114,7 +114,7 @@ def outcome(process):
 if "ONE_RUN" in os.environ:
     run(*map(int, os.environ["ONE_RUN"].split()))
 worse = []
-for seed in os.environ.get("SEEDS", "1,2,3").split(","):
+for seed in os.environ.get("SEEDS", "1,2,3,5,7").split(","):
     relayed, plain = map(outcome, [start(seed, 0 if CONTROL else 2), start(seed, 0)])
     print(f"seed {seed}: with relays {relayed}, and without {plain}", flush=True)
     if (
