@@ -49,10 +49,37 @@ It now tells a silent connection from one that has ended, and dials again only a
 Our first guess was that moving the probes to the funnel would do. It did not: the funnel shares its machine's time. In calm it took 330 questions a second, and a third of that time, since every call was over 100 ms and so "late".
 And in the theft the starved funnel lost its race with the member, so servers went round it.
 
+## A sweep of faults
+
+The four scripts also passed on release builds of d023cb0e and bd133461, with 2 s lost at most. On 500 real machines no group fell behind, and six robbed leaders made way.
+
+A sweep had 74 servers in three cells, 200 transactions a second, and one cell's voters held to 0.3 of a core. It made ten kinds of fault there, of 4 to 9 s, in random order. These are the servers' calls to that group during a fault,
+as a multiple of those in calm. Calls to a machine that is paused or dead count too.
+
+| fault | d023cb0e, two runs | now, two runs |
+| --- | --- | --- |
+| one follower paused; a server killed | 0.8 to 1.0 | 0.8 to 1.2 |
+| two voters paused; all three | 0.8 to 1.1 | 0.7 to 1.2 |
+| all left 0.02 of a core | 1.3 | 1.0; 1.5 |
+| every etcd paused, and no supervisor | 1.4 | 1.3; **1.6** |
+| the leader's supervisor paused | 1.4 | 1.2; 1.5 |
+| the leader paused | 1.3; **1.7** | 1.4; **1.8** |
+| the leader and a follower left 0.06 of a core, for twice as long | 1.5; **1.8** | 1.5; **2.3** |
+| the leader killed, and a follower left 0.08 | **2.9; 4.3** | **1.7; 2.2** |
+
+**So the bound of 1.5 is missed for four kinds.** The excess is mostly questions that funnels hold. In the robbed groups etcd itself got about as many calls as in calm, or fewer. No run lost a commit or read a stale one.
+With d023cb0e service was normal within 2.5 s of each fault's end. The later runs were of a debug build, at a load of up to 160, and seven of their twenty faults were followed by dips 3 to 16 s later.
+Run side by side at such a load, bd133461 had those dips too, and so did a calm spell. So they are probably the machine's, but no quiet run has shown that.
+
+- **Kept:** a member that is down is asked ever less often. Its refused dials fell from 460 to 1,250 a second to about 250.
+- **Failed:** having followers' funnels hold a question for 5 s (8e1928d3). It saved none, since each late call starts a survey of its own.
+- **Not built: one budget for all calls and dials.** Half of the excess is the signs of life by which a server keeps its route and its funnel. A budget that withheld those would end both, and so cause searches and direct calls.
+  And a server of another cell makes about one call a second in calm, but needs three to find a leader. A survey that outlasts its calls should do better.
+
 ## What is left
 
-- **There is no single budget** on which every call and dial draws. Each source above has its own bound. Without funnels, that is with your own etcd or under eight servers, only the last four changes and the vigil's pause apply.
+- Each source of calls has its own bound. Without funnels, that is with your own etcd or under eight servers, only the last four changes and the vigil's pause apply.
 - A server's four clients of a group each search for the leader, and each learns by itself how slow the group is.
 - A watcher's look writes the lease's key, so it clashes with the renewal in the funnel, and a crowd of them is sent to etcd itself. Looks at one lease could be merged.
 - Servers of other cells read a group's mark every 3 s: some 40 merged reads a second here.
-- Nobody has swept faults at random, counted calls against 1.5 times those of calm, or run this on separate machines. The four scripts need cgroups and several GB, and are not in the suite.
+- The four scripts and the sweep need cgroups and several GB, and are not in the suite.

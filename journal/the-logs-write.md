@@ -49,6 +49,7 @@ The pressing write is now also answered first, which was not timed.
 [Rounds had overlapped](funnels.md) so that a server which came back just after one had left would not miss it. The rest after a round does that too, for half the rounds.
 
 After a pressing write the rest is 8 ms, so that the others go along with the next one. That replaces a wait of 15 ms from its arrival, which a slow round used up.
+On one machine that wait and rounds apart did not go well together: 20.4 ms for 18.0. **The new form has not been timed in pairs.** On 500 machines, with rounds that still overlapped, every leader was 64 to 78% busy.
 
 ## A robbed group
 
@@ -62,7 +63,7 @@ A thief with real-time priority took half of each core of some voters, in bursts
 
 So the group carries its load in larger batches, and what matters is who leads. The rule that moves the lead wanted a successor that was 55% idle, and a busy cell's followers are 56 to 70% idle on sound machines, and less on slow ones.
 Nor did it move the lead while a member was away, as after the loss of a rack. Now a successor needs only 25 points more idle time than the leader, one will do, and a fifth stolen is enough.
-One machine has no stolen time to measure, so **that rule has only its unit test.**
+On 500 machines it moved six leads in ten minutes, at 20 to 33% stolen, and no group fell behind. It had no pair.
 
 ## What failed
 
