@@ -41,6 +41,7 @@ The fleet made 1,294 moves in the three minutes of its ramp and run, and 123 in 
 The first rule now waits until a relay is half full, and the second is for machines of over two cores. Neither change has run on real machines.
 
 The loss of a rack took the model from 157 moves a minute to 171, and its return to 190. No database goes back to a returned server for that reason alone.
+On the fleet, at 55,000 a second and before those two changes, a rack's loss brought some 600 takeovers within ten seconds. Then came 60 to 100 moves in each ten, most of them to clear the machines of new relays, and ten in all for overload.
 
 ## Who waits for a core
 

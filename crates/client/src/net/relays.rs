@@ -105,9 +105,7 @@ impl Relays {
 
     /// The relay that is due the next reader. A database that has only two gets more before they are full.
     pub fn next_share(&self) -> Option<Arc<Relay>> {
-        static NO_SHARES: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("TRY_NO_SHARES").is_some());
-        (self.has_any() && !*NO_SHARES).then_some(())?;
+        self.has_any().then_some(())?;
         let State { ranked, shares, .. } = &mut *lock(&self.state);
         let mut well = wanted(ranked).filter(|it| ranked.len() > 2 && it.condition() == Condition::Well);
         let both = [well.next()?, well.next()?];
