@@ -6,7 +6,7 @@
 
 **Cause.** The query's rows are put aside at the first write, and only `save()` compared them with the present.
 
-**Fix.** An `update()` of one key is compared in the same way, if the program still has the loop's object for that key and has not loaded the row again. Expressions are not compared, and a filter that no longer
+**Fix.** An `update()` of one key is compared in the same way, if the program still has the loop's object for that key. (Loading the row again at first ended that, [wrongly](loop-reads-row-again-and-overwrites.md).) Expressions are not compared, and a filter that no longer
 matches gives 0 as before. `bulk_update()` compares its objects inside its transaction, whose commit is validated against that read.
 
 **Test.** `packages/iterator_updates_by_old_row`.

@@ -27,14 +27,15 @@ wrong = must(
         batch.append(it)
         if it.id % 2 == 0: rows.bulk_update(batch, ['n']), batch.clear()
     def bulk_and_save(it): it.n += 1; rows.bulk_update([it], ['n']); it.save()
-    def afresh(it): update(rows.get(id=it.id))
+    def afresh(it): it.refresh_from_db(); update(it)
+    def saved_afresh(it): it = rows.get(id=it.id); it.n += 1; it.save()
     def expression(it): rows.filter(id=it.id).update(n=models.F('n') + 1)
     def if_unchanged(it): rows.filter(id=it.id, n=it.n).update(n=it.n + 1)
 
     # What is left of the rival's row, and of the last.
     stopped = [150, 100]
     ways = {update: stopped, in_block: stopped, twice: stopped, bulk: stopped, bulk_and_save: stopped}
-    ways |= {afresh: [151, 101], expression: [151, 101], if_unchanged: [150, 101]}
+    ways |= {afresh: [151, 101], saved_afresh: [151, 101], expression: [151, 101], if_unchanged: [150, 101]}
     for write, due in ways.items():
         for change, expected in ('UPDATE stock SET n = 150 WHERE id = 4', due), ('INSERT INTO log VALUES (1)', [101, 101]):
             if CONTROL and expected is due: continue

@@ -9,7 +9,7 @@ import functools
 import json
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from datetime import date, time, timedelta
 from decimal import Decimal
 from typing import Any
@@ -17,7 +17,7 @@ from uuid import UUID
 from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
 
 from django.db import OperationalError, connections, transaction
-from django.db.models import F, Func, Model, QuerySet, TextField, Value
+from django.db.models import F, Func, Model, QuerySet, TextField
 from django.db.models.fields.files import FieldFile
 from django.db.models.lookups import Exact
 from django.db.models.query import ModelIterable
@@ -60,6 +60,9 @@ def _stored(field: Any, value: Any, connection: Any) -> object:
 class _Row(dict[str, _Value]):
     """An object's values as they came."""
 
+    #: Those of all the loop's objects for that row.
+    shared: "_Row"
+
 
 class _Loop:
     def __init__(self, connection: Any) -> None:
@@ -67,7 +70,8 @@ class _Loop:
         self.first_rivals = self.rivals()
         #: Those that still hand its objects out. A prefetch does after the query has ended.
         self.readers = 1
-        #: By model and key, those of its objects that the program still has, and has not read again.
+        #: By `_name`, what its objects came with, while the program has one. An `update()` may be computed from any of them,
+        #: even if another query has loaded the row since.
         self.rows: WeakValueDictionary[tuple[object, object], _Row] = WeakValueDictionary()
         #: By row and column, what its own writes may have left. That is one value once they have committed. None is the query's.
         self._written: OrderedDict[tuple[object, object], dict[str, list[_Value | None]]] = OrderedDict()
@@ -136,20 +140,9 @@ def _noting(plain: Callable[[Any], Iterator[Model]]) -> Callable[[Any], Iterator
         finally:
             _leave(loop)
 
-    def read_again(iterable: Any, loops: list[_Loop]) -> Iterator[Model]:
-        """An `update()` may be computed from these, and not from what a loop has given."""
-        for instance in plain(iterable):
-            for loop in loops:
-                loop.rows.pop((instance._meta.concrete_model, instance.pk), None)
-            yield instance
-
     @functools.wraps(plain)
     def iterate(iterable: Any) -> Iterator[Model]:
-        if iterable.chunked_fetch:
-            return noted(iterable)
-        is_ours = any(it.startswith(_OURS) for it in iterable.queryset.query.annotations)
-        loops = _by_connection and not is_ours and _loops_on(iterable.queryset.db)
-        return read_again(iterable, loops) if loops else plain(iterable)
+        return noted(iterable) if iterable.chunked_fetch else plain(iterable)
 
     return iterate
 
@@ -194,11 +187,19 @@ def _prolonging_async(plain: Callable[..., AsyncIterator[Any]]) -> Callable[...,
     return iterate
 
 
+def _name(meta: Any, key: object) -> tuple[object, object]:
+    """A row has one name, through whichever proxy, parent or child it is reached."""
+    while meta.pk.remote_field and meta.pk.remote_field.parent_link:
+        meta = meta.pk.related_model._meta
+    return meta.concrete_model, key
+
+
 def _note(instance: Model, loop: _Loop) -> None:
     given = [(it, vars(instance)[it.attname]) for it in instance._meta.concrete_fields if it.attname in vars(instance)]
     row = _Row({it.attname: _Value(it, value, loop.connection, loop.first_rivals) for it, value in given})
     _loaded[instance._state] = loop, row
-    loop.rows[instance._meta.concrete_model, instance.pk] = row
+    row.shared = loop.rows.setdefault(_name(instance._meta, instance.pk), _Row())
+    row.shared.update(row)
     for related in instance._state.fields_cache.values():
         if related is not None and related._state not in _loaded:
             _note(related, loop)
@@ -213,6 +214,7 @@ def _forgetting(plain: Callable[..., None]) -> Callable[..., None]:
             for field in instance._meta.concrete_fields:
                 if names is None or field.name in names or field.attname in names:
                     entry[1].pop(field.attname, None)
+                    entry[1].shared.pop(field.attname, None)
 
     return refresh
 
@@ -242,22 +244,35 @@ def _texts(fields: Iterable[Any]) -> dict[str, Func]:
 
 
 def _changed(model: type[Model]) -> OperationalError:
-    reason = f"another writer has changed this {model.__name__} since iterator() read it; load it again"
+    reason = f"another writer has changed this {model.__name__} since iterator() read it; load it again with refresh_from_db()"
     error = OperationalError(f"database is locked: {reason}")
     error.__cause__ = _locking.busy(reason)
     return error
 
 
 def _write_unless_changed(
-    loop: _Loop, loaded: _Row, rows: Any, key: object, checked: dict[Any, Any], write: Callable[[Any], Any], table: Any
+    loop: _Loop,
+    loaded: _Row,
+    rows: Any,
+    key: object,
+    checked: dict[Any, Any],
+    write: Callable[[Any], Any],
+    table: Any,
+    *,
+    is_fresh: bool = False,
 ) -> Any:
-    """Calls `write` with `rows`, narrowed to what was compared. One that `rows` leaves out of its `table` is no conflict."""
+    """Calls `write` with `rows`, narrowed to what was compared. One that `rows` leaves out of its `table` is no conflict.
+
+    A fresh object is always written. The loop takes that for its own change only if it hides no other writer's.
+    """
     texts = _texts(checked)
     tried = outcome = None
     while True:
         present = next(iter(table.filter(pk=key).select_related(None).defer(None).annotate(**texts)), None)
         rivals = loop.rivals()
         if loop.has_rival_changed(loaded, key, checked, present, rivals):
+            if is_fresh:
+                return write(rows)
             if rows is not table and not rows.exists():
                 return 0
             raise _changed(rows.model)
@@ -286,17 +301,20 @@ def _following(plain: Callable[..., int]) -> Callable[..., int]:
             for name, it in values.items()
             if not _is_expression(it)
         }
-        guard, loaded = next(((it, row) for it in loops if (row := it.rows.get((meta.concrete_model, key)))), (None, _Row()))
-        checked = {it: value for it, value in given.items() if getattr(it, "attname", None) in loaded}
-        count: int
-        if guard and checked:
-            table, rows._result_cache = rows.model._base_manager.using(rows.db), None
-            count = _write_unless_changed(guard, loaded, rows, key, checked, lambda it: plain(it, **values), table)
-        else:
-            count = plain(rows, **values)
+        table, rows._result_cache = rows.model._base_manager.using(rows.db), None
+        write: Callable[[Any], int] = functools.partial(plain, **values)
+        checked: dict[_Loop, dict[Any, Any]] = {}
+        for loop in loops:
+            loaded = loop.rows.get(_name(meta, key), _Row())
+            if old := {it: value for it, value in given.items() if getattr(it, "attname", None) in loaded}:
+                checked[loop] = old
+                write = functools.partial(_write_unless_changed, loop, loaded, key=key, checked=old, write=write, table=table)
+        # Django finds a child's row in one statement, and writes its parent's in another.
+        with transaction.atomic(using=rows.db) if checked and meta.concrete_model._meta.parents else nullcontext():
+            count = write(rows)
         for loop in loops if count else ():
             for field, value in given.items():
-                if not (loop is guard and field in checked):
+                if field not in checked.get(loop, ()):
                     loop.note_write(field, key, _Value(field, value, loop.connection, loop.first_rivals))
         return count
 
@@ -316,7 +334,7 @@ def _checking_many(plain: Callable[..., int]) -> Callable[..., int]:
             return plain(rows, objects, names, *more, **options)
         # Its commit is validated against the rows that are compared.
         with transaction.atomic(using=rows.db):
-            table = rows.model._base_manager.using(rows.db).annotate(**{_OURS: Value(1)})
+            table = rows.model._base_manager.using(rows.db)
             present = table.in_bulk([it.pk for it, _, _ in guarded])
             rivals = {it: it.rivals() for it in loops}
             writes = []
@@ -343,11 +361,14 @@ def _checking(plain: Callable[..., Any]) -> Callable[..., Any]:
             return plain(instance, chosen, using, key, values, *more, **options)
 
         loop, loaded = _loaded.get(instance._state, (None, _Row()))
+        if is_fresh := not (loop and loop.readers):
+            sharing = ((it, row) for it in _loops_on(using) if (row := it.rows.get(_name(rows.model._meta, key))))
+            loop, loaded = next(sharing, (None, loaded))
         checked = {it: value for it, _, value in values if it.attname in loaded and not _is_expression(value)}
         if not (loop and loop.readers and checked) or loop.connection.alias != using:
             return write(rows)
         if (first_key := loaded.get((pk := rows.model._meta.pk).attname)) and not first_key.matches(pk, key, loop.connection):
             return write(rows)
-        return _write_unless_changed(loop, loaded, rows, key, checked, write, rows)
+        return _write_unless_changed(loop, loaded, rows, key, checked, write, rows, is_fresh=is_fresh)
 
     return update
