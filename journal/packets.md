@@ -40,7 +40,7 @@ The owner's packets are nearly all its trunks': each relay sent 330 batches a se
 
 | change | why | gain by itself |
 | --- | --- | --- |
-| A relay's gap between batches is multiplied by one more than its open questions. For a commit it is multiplied by half of them, and at least by one. | The gap rested on the belief that an owner which falls behind reads several batches at once, and so can't be overloaded. But their packets cost it the same. One such owner's reactor waited 63% of the time for a core, and its relays' questions took 45 ms. | Not measured. |
+| A relay's gap between batches is multiplied by one more than its open questions. For a commit it is multiplied by half of them, and at least by one. | The gap rested on the belief that an owner which falls behind reads several batches at once, and so can't be overloaded. But their packets cost it the same. One such owner's reactor waited 63% of the time for a core, and its relays' questions took 45 ms. | **Not known.** By reckoning it spares a calm owner a third of its batches, and adds about a millisecond to a step that is no commit. |
 | With relays, a process sends one sum of its connections' reports a second, along with its next request. | Each connection reported for itself, every 5 s, in a packet of its own, and a relay passed each on. | From 34 to 20 a second, with 30 calm processes. With 800 connections in a backlog there had been 290 a second. One pair on the cell showed no difference. |
 | A statement's first request also brings the leaf into which a key's entries run on, if that is read one time in seven or more. | The second trip of a search | Reads' trips fell from 1.23 to 1.03, and their bytes rose from 9.0 to 10.5 KB. All trips fell from 1.90 to 1.80. |
 | A thread that waits for a relay sleeps until a probe, a repeat or its busy handler is due. | The one that read the link woke every 3 ms, and each other writer every 10. In a backlog the applications' machines went from 33 to 55% busy. | From 90,000 wake-ups a second to 55,000. |
@@ -50,6 +50,10 @@ The owner's packets are nearly all its trunks': each relay sent 330 batches a se
 The wake-ups are of single runs on a crowded machine: 50 processes of 64 threads in a backlog, with two relays and 150 ms of the application's time in each write. They committed 535, 508 and 489 a second.
 The first was a release build and the others were not, and the line of ids changed between them too, so those rates don't compare.
 A connection whose busy timeout has just been shortened may overrun it once, by as long again and at most by a second.
+
+**The gap has had no valid pair.** One on a crowded machine fell behind under each rule. 2f273c03 has a switch for the fixed gap, and for a milder rule that multiplies by the open questions alone. Under that one the fleet's trunks took 3 to 4 ms.
+
+`hot` takes the same trips with and without the next leaf: 2.8 to 2.9 for a lone writer, and 4.3 to 4.4 for eight processes. Its speed was not timed on an idle machine.
 
 ## What was not built
 

@@ -125,14 +125,8 @@ impl<R> Batches<R> {
     /// Each packet costs an owner about the same, whether or not it has time to read it. So one that is slow to answer gets fewer.
     /// A commit waits half as long. journal/packets.md has the figures.
     fn current_gap(&self) -> Duration {
-        static TRY_GAP: std::sync::LazyLock<Option<String>> =
-            std::sync::LazyLock::new(|| std::env::var("TRY_GAP").ok());
-        match TRY_GAP.as_deref() {
-            Some("fixed") => self.gap,
-            Some("narrow") => self.gap * self.asked.len().max(1) as u32,
-            _ if self.has_commit => self.gap * self.asked.len().div_ceil(2).max(1) as u32,
-            _ => self.gap * (self.asked.len() as u32 + 1),
-        }
+        let open = self.asked.len() as u32;
+        self.gap * if self.has_commit { open.div_ceil(2).max(1) } else { open + 1 }
     }
 
     fn would_ask(&self) -> bool {
