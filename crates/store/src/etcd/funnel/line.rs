@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
 use super::batch::{Batch, Fit};
-use super::timetable::{Timetable, Wish};
+use super::timetable::{Overlap, Timetable, Wish};
 use crate::etcd::channel::{CALL_LIMIT, Channel, Failure};
 use crate::etcd::wire::{TxnRequest, TxnResponse};
 use crate::hurry::Haste;
@@ -23,7 +23,10 @@ const MOST_CLASHES: u8 = 2;
 
 type Outcome = Result<TxnResponse, Failure>;
 
-pub struct Line(mpsc::UnboundedSender<Waiting>);
+pub struct Line {
+    arrivals: mpsc::UnboundedSender<Waiting>,
+    timetable: Arc<Mutex<Timetable>>,
+}
 
 struct Waiting {
     request: TxnRequest,
@@ -35,17 +38,18 @@ struct Waiting {
 }
 
 impl Line {
-    pub fn start(member: Arc<Channel>) -> Self {
+    pub fn start(member: Arc<Channel>, overlap: Overlap) -> Self {
         let (arrivals, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(run(member, receiver));
-        Self(arrivals)
+        let timetable = Arc::new(Mutex::new(Timetable::new(overlap, Instant::now())));
+        tokio::spawn(run(member, timetable.clone(), receiver));
+        Self { arrivals, timetable }
     }
 
     /// Sends a request once at most, and not at all if this is dropped while it waits.
     pub async fn call(&self, request: TxnRequest, connection: u64, haste: Haste) -> Outcome {
-        let wish = Wish::of(haste, Instant::now());
+        let wish = self.timetable.lock().wish(haste, Instant::now());
         let (reply, outcome) = oneshot::channel();
-        _ = self.0.send(Waiting { request, connection, wish, clashes: 0, reply });
+        _ = self.arrivals.send(Waiting { request, connection, wish, clashes: 0, reply });
         outcome.await.unwrap_or_else(|_| Err(Failure::InDoubt("its funnel has stopped".into())))
     }
 }
@@ -56,23 +60,28 @@ impl Waiting {
     }
 }
 
-async fn run(member: Arc<Channel>, mut arrivals: mpsc::UnboundedReceiver<Waiting>) {
+async fn run(
+    member: Arc<Channel>,
+    timetable: Arc<Mutex<Timetable>>,
+    mut arrivals: mpsc::UnboundedReceiver<Waiting>,
+) {
     let (mut waiting, usual) = (VecDeque::<Waiting>::new(), Arc::new(Mutex::new(Duration::ZERO)));
-    let (mut timetable, mut last_call) = (Timetable::new(Instant::now()), None::<JoinHandle<()>>);
+    let mut last_call = None::<JoinHandle<()>>;
     loop {
-        let mut start = timetable.start_for(waiting.iter().map(|it| it.wish));
+        let start_for = |it: &Waiting| timetable.lock().start_for(it.wish);
+        let mut start = waiting.iter().map(start_for).min();
         while start.is_none_or(|start| Instant::now() < start) {
             tokio::select! {
                 biased;
                 next = arrivals.recv() => {
                     let Some(next) = next else { return };
-                    start = start.into_iter().chain(timetable.start_for([next.wish])).min();
+                    start = start.into_iter().chain([start_for(&next)]).min();
                     waiting.push_back(next);
                 }
                 Some(_) = OptionFuture::from(last_call.as_mut()) => {
                     last_call = None;
-                    timetable.ended(Instant::now());
-                    start = timetable.start_for(waiting.iter().map(|it| it.wish));
+                    timetable.lock().ended(Instant::now());
+                    start = waiting.iter().map(start_for).min();
                 }
                 () = sleep_until(start.unwrap_or_else(Instant::now)), if start.is_some() => {}
             }
@@ -82,7 +91,7 @@ async fn run(member: Arc<Channel>, mut arrivals: mpsc::UnboundedReceiver<Waiting
         if batch.is_empty() {
             continue;
         }
-        timetable.began(batch.iter().map(|it| it.wish), *usual.lock(), began);
+        timetable.lock().began(batch.iter().filter(|it| it.wish.due <= began).count(), *usual.lock(), began);
         let (call, usual) = (send(member.clone(), batch), usual.clone());
         last_call = Some(tokio::spawn(async move {
             call.await;

@@ -30,6 +30,7 @@ pub use self::entrance::FUNNELS;
 use self::line::Line;
 use self::lookout::Lookout;
 pub(super) use self::lookout::{HOLD, Look, Sighting, View};
+use self::timetable::Overlap;
 use super::Credentials;
 use super::channel::{Channel, Failure, NOT_SENT, PREFIX_BYTES, Socket, WINDOW_BYTES, frame};
 use super::wire::{Request, StatusRequest, TxnRequest};
@@ -191,7 +192,7 @@ impl Shared {
             return Some(member.clone());
         }
         let channel = Arc::new(Channel::new(&(self.url_at)(port)?, &self.credentials).ok()?.patient());
-        let [reads, writes] = [(); 2].map(|()| Line::start(channel.clone()));
+        let [reads, writes] = [Overlap::None, Overlap::Half].map(|it| Line::start(channel.clone(), it));
         let lookout = Lookout::start(channel.clone());
         let member = Member { channel, heard: Default::default(), reads, writes, lookout };
         Some(members.entry(port).or_insert(member.into()).clone())
