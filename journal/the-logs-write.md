@@ -1,7 +1,7 @@
 # Shortening the log's write
 
 **The problem.** The busiest row is held until its commit is durable. On a cell of real machines (16 for storage, two cores, TLS, 5,900 transactions a second for the busiest database and 4,100 for 220 others)
-a commit spent 22 to 40 ms in the log, with the wait for the write before. The links allow about 9: two round trips, a flush, and half a write's wait. **It is now about 15 to 18.**
+a commit spent 22 to 40 ms in the log, with the wait for the write before. The links allow about 9: two round trips, a flush, and half a write's wait. **On that cell it is now 15 to 18.** A slower leader still makes it 34 or more.
 
 ## Where the time went
 
@@ -36,7 +36,7 @@ There were 116 such windows in six runs, and the gains below are a fit to their 
 | A second write under way | 23 and 35 ms with it and 24 without, in single runs | 17.4 ms for 18.0, and the leader has a fifth more work | Deleted by fcf1c5ee. It let etcd swap writes. |
 | The log's thread at `nice -10` | It waits 0.11 to 0.14 ms for a core, and had waited 0.20 to 0.32. These were separate runs. | Beside two busy loops, 0.3 ms for 1.7 | Kept, on up to four cores. |
 | Go's monitor thread sleeps longer | −6 ± 5%; −7 ± 4%; −2 ± 2% | etcd takes 9 to 27% less time, in three runs | Kept, on up to four cores. It needs a privilege. |
-| Rounds that don't overlap | −3 ± 7%; −1 ± 5%; 66% for 72% if no write is pressing | 109 rounds for 208, and the others' writes are no slower | Kept, [in another form](#one-round-at-a-time). |
+| Rounds that don't overlap | −3 ± 7%; −1 ± 5%; 66% for 72% if no write is pressing | 109 rounds for 208, and the others' writes are no slower | [Tried in another form,](#one-round-at-a-time) and taken back. |
 | Small reads go in the writes' rounds | −8 ± 5%; −2 ± 4%; −4 ± 2% | 18.4 ms for 18.0 | Dropped. It may gain a little, but reads would fail with writes, as in a full group. |
 | Routine reads go to a follower | −3 ± 5%; −3 ± 4%; −2 ± 2%, and that follower +18% | 18.6 ms for 18.0 | Dropped. |
 
@@ -48,8 +48,12 @@ The pressing write is now also answered first, which was not timed.
 
 [Rounds had overlapped](funnels.md) so that a server which came back just after one had left would not miss it. The rest after a round does that too, for half the rounds.
 
-After a pressing write the rest is 8 ms, so that the others go along with the next one. That replaces a wait of 15 ms from its arrival, which a slow round used up.
-On one machine that wait and rounds apart did not go well together: 20.4 ms for 18.0. **The new form has not been timed in pairs.** On 500 machines, with rounds that still overlapped, every leader was 64 to 78% busy.
+On one machine that went badly with pressing writes, at 20.4 ms for 18.0. So 8d4656b2 had another form, in which the line rests for 8 ms after a pressing write's answer.
+It had no pair. On a new cell with 19 servers and an overloaded database, the busiest's commits then took 59 ms with a slow leader, and 34 with another. Those leaders were still 79 and 73% busy.
+**So we were wrong that rounds alone fill a leader:** on a slow processor the servers' requests and bytes do. With no gain to show, the rounds overlap again, as they did on 500 machines.
+
+That slow leader had lost only 10% to its host, and so stayed. Now one that has under 15% of its time left also makes way, for a follower that is 2.5 times less taken up.
+One machine is about twice as busy when it leads as when it follows, so the lead does not go round among equals. That rule has only its unit test, with the figures of those two runs.
 
 ## A robbed group
 

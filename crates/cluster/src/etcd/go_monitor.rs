@@ -11,15 +11,12 @@ use crate::node::Node;
 
 /// By how much the kernel may prolong its sleeps.
 const SLACK: Duration = Duration::from_millis(2);
-/// A larger machine has a core to spare for it.
-const FEW_CORES: usize = 4;
 
 /// Runs beside one process of a member. Without `CAP_SYS_NICE` it changes nothing.
 pub async fn keep_calm(node: &Node) -> Infallible {
-    let is_small = std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= FEW_CORES);
     // Until it has answered, the process may not be etcd yet.
     let pid = node.state.subscribe().wait_for(|it| it.settled).await.ok().and_then(|it| it.pid);
-    if let Some(Err(why)) = pid.filter(|_| is_small).map(calm) {
+    if let Some(Err(why)) = pid.filter(|_| super::has_few_cores()).map(calm) {
         tracing::debug!("the monitor thread of {} is left as it is: {why}", node.me.name);
     }
     std::future::pending().await

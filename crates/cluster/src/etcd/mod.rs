@@ -245,6 +245,11 @@ impl Voter for Member {
     }
 }
 
+/// Whether a busy member takes a large part of this machine.
+fn has_few_cores() -> bool {
+    std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= 4)
+}
+
 async fn hand_over(node: &Node, leader: &MemberClient, successor: &NodePlan) -> Result<()> {
     let (members, url) = (leader.members().await?, node.plan.peer_url(successor));
     let member = members.iter().find(|member| member.peer_urls.contains(&url));
