@@ -56,7 +56,7 @@ The four scripts also passed on release builds of d023cb0e and bd133461, with 2 
 A sweep had 74 servers in three cells, 200 transactions a second, and one cell's voters held to 0.3 of a core. It made ten kinds of fault there, of 4 to 9 s, in random order. These are the servers' calls to that group during a fault,
 as a multiple of those in calm. Calls to a machine that is paused or dead count too.
 
-| fault | d023cb0e, two runs | now, two runs |
+| fault | d023cb0e, two runs | 8d4656b2, two runs |
 | --- | --- | --- |
 | one follower paused; a server killed | 0.8 to 1.0 | 0.8 to 1.2 |
 | two voters paused; all three | 0.8 to 1.1 | 0.7 to 1.2 |
