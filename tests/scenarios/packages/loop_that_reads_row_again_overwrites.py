@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""In a Django loop over `iterator()`, an `update()` by the loop's old object must not overwrite another's commit, whatever has
+"""In a Django loop over `iterator()`, a write by the loop's old object must not overwrite another's commit, whatever has
 loaded that row meanwhile, and through whichever model it is written. A loop whose rival changes another table must finish.
 
 Control: the loop calls `save()`.
@@ -16,10 +16,13 @@ shop("""
 """)
 lost = must(
     dj("""
+    import copy
     from django.db import models
     class Item(models.Model):
         n, name = models.IntegerField(), models.TextField()
         class Meta: app_label, db_table = 'shop', 'item'
+        # Django's own way needs an installed application.
+        def __reduce__(self): return type(self), (), self.__getstate__()
     class Book(Item):
         class Meta: app_label, db_table = 'shop', 'book'
     class Line(models.Model):
@@ -32,7 +35,24 @@ lost = must(
         other = items.get(pk=it.pk)
         if other.n == 100: other.n = 0
         other.save(), write()
+    def after_bulk(it, write):
+        other = items.get(pk=it.pk)
+        if other.n == 100: other.n = 0
+        items.bulk_update([other], ['n']), write()
+    def after_inner_save(it, write):
+        for other in items.filter(pk=it.pk).iterator():
+            if other.n == 100: other.n = 0
+            other.save()
+        write()
+    def upsert(it, _): items.bulk_create([it], update_conflicts=True, update_fields=['n'], unique_fields=['id'])
     ways = {
+        'a copy': (items, items, lambda it, _: copy.copy(it).save()),
+        'an upsert': (items, items, upsert),
+        'a second object in bulk': (items, items, after_bulk),
+        'a second loop that saves': (items, items, after_inner_save),
+        'a made object': (items, items, lambda it, _: Item(pk=it.pk, n=it.n).save(update_fields=['n'])),
+        'a made object in bulk': (items, items, lambda it, _: items.bulk_update([Item(pk=it.pk, n=it.n)], ['n'])),
+        'update_or_create': (items, items, lambda it, _: items.update_or_create(pk=it.pk, defaults={'n': it.n})),
         'a deferred field': (items.only('n'), items, lambda it, write: (it.name, write())),
         'a refresh of another field': (items, items, lambda it, write: (it.refresh_from_db(fields=['name']), write())),
         'a foreign key': (items, items, lambda it, write: (Line.objects.get(item=it).item.name, write())),

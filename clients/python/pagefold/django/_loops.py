@@ -10,6 +10,7 @@ import json
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import nullcontext, suppress
+from contextvars import ContextVar
 from datetime import date, time, timedelta
 from decimal import Decimal
 from typing import Any
@@ -29,6 +30,9 @@ _UNCHANGING = (str, int, float, bytes, type(None), Decimal, date, time, timedelt
 _ROWS_REMEMBERED = 10_000
 # Begins the names of our own queries' annotations.
 _OURS = "pagefold_"
+# Marks the `_state` of a loop's object, and so of its copies.
+_IS_OLD = "pagefold_is_old"
+_BULK_OPTIONS = "batch_size", "ignore_conflicts", "update_conflicts", "update_fields", "unique_fields"
 
 
 class _Value:
@@ -105,6 +109,7 @@ class _Loop:
 # By an object's `_state`, which no copy of it shares: its loop, and its values as they came.
 _loaded: WeakKeyDictionary[object, tuple[_Loop, _Row]] = WeakKeyDictionary()
 _by_connection: WeakKeyDictionary[object, WeakSet[_Loop]] = WeakKeyDictionary()
+_is_upsert = ContextVar("is_upsert", default=False)
 
 
 @functools.cache
@@ -116,6 +121,8 @@ def guard() -> None:
         (QuerySet, "aiterator", _prolonging_async),
         (QuerySet, "update", _following),
         (QuerySet, "bulk_update", _checking_many),
+        (QuerySet, "bulk_create", _checking_upserts),
+        (QuerySet, "update_or_create", _upserting),
         (Model, "_do_update", _checking),
         (Model, "refresh_from_db", _forgetting),
     ]
@@ -198,6 +205,7 @@ def _note(instance: Model, loop: _Loop) -> None:
     given = [(it, vars(instance)[it.attname]) for it in instance._meta.concrete_fields if it.attname in vars(instance)]
     row = _Row({it.attname: _Value(it, value, loop.connection, loop.first_rivals) for it, value in given})
     _loaded[instance._state] = loop, row
+    setattr(instance._state, _IS_OLD, True)
     row.shared = loop.rows.setdefault(_name(instance._meta, instance.pk), _Row())
     row.shared.update(row)
     for related in instance._state.fields_cache.values():
@@ -210,6 +218,8 @@ def _forgetting(plain: Callable[..., None]) -> Callable[..., None]:
     def refresh(instance: Model, using: str | None = None, fields: Any = None, *more: Any, **options: Any) -> None:
         names = None if fields is None else list(fields)
         plain(instance, using, names, *more, **options)
+        if names is None:
+            vars(instance._state).pop(_IS_OLD, None)
         if entry := _loaded.get(instance._state):
             for field in instance._meta.concrete_fields:
                 if names is None or field.name in names or field.attname in names:
@@ -236,6 +246,21 @@ def _only_key(rows: Any) -> object:
 
 def _loops_on(alias: str) -> list[_Loop]:
     return [it for it in _by_connection.get(connections[alias], ()) if it.readers] if _by_connection else []
+
+
+def _guards(instance: Model, meta: Any, key: object, alias: str) -> Iterator[tuple[_Loop, _Row, bool]]:
+    """Each loop that has this row, with what it gave, and whether the object is fresh: the program has loaded it since."""
+    own, loaded = _loaded.get(instance._state, (None, _Row()))
+    first_key = loaded.get((pk := meta.pk).attname)
+    is_open = own and own.readers and own.connection.alias == alias
+    if own and is_open and (not first_key or first_key.matches(pk, key, own.connection)):
+        yield own, loaded, False
+    else:
+        own = None
+    is_copy = not own and hasattr(instance._state, _IS_OLD)
+    for loop in _loops_on(alias):
+        if loop is not own and (shared := loop.rows.get(_name(meta, key))):
+            yield loop, shared, not (is_copy or instance._state.adding or _is_upsert.get())
 
 
 def _texts(fields: Iterable[Any]) -> dict[str, Func]:
@@ -321,54 +346,83 @@ def _following(plain: Callable[..., int]) -> Callable[..., int]:
     return update
 
 
-def _checking_many(plain: Callable[..., int]) -> Callable[..., int]:
+def _write_many(rows: Any, objs: Any, fields: Any, write: Callable[[Any, Any], Any]) -> Any:
+    rows._for_write = True
+    if not (loops := _loops_on(rows.db)) or not fields:
+        return write(objs, fields)
+    objects, names, meta = tuple(objs), list(fields), rows.model._meta
+    written = [it for it in map(meta.get_field, names) if it.concrete]
+    guarded = [(it, *entry) for it in objects for entry in _guards(it, meta, it.pk, rows.db) if entry[0] in loops]
+    if not guarded:
+        return write(objects, names)
+    # Its commit is validated against the rows that are compared.
+    with transaction.atomic(using=rows.db):
+        table = rows.model._base_manager.using(rows.db)
+        present = table.in_bulk([it.pk for it, *_ in guarded])
+        rivals = {it: it.rivals() for it in loops}
+        writes = []
+        for instance, loop, loaded, is_fresh in guarded:
+            values = ((it, getattr(instance, it.attname)) for it in written if it.attname in loaded)
+            checked = {it: value for it, value in values if not _is_expression(value)}
+            # A row that has gone is not written.
+            row = present.get(instance.pk)
+            if row and loop.has_rival_changed(loaded, instance.pk, checked, row, rivals[loop]):
+                if is_fresh:
+                    continue
+                raise _changed(rows.model)
+            writes += [(loop, field, instance.pk, value) for field, value in checked.items()]
+        outcome = write(objects, names)
+        for loop, field, key, value in writes:
+            loop.note_write(field, key, _Value(field, value, loop.connection, rivals[loop]))
+    return outcome
+
+
+def _checking_many(plain: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(plain)
-    def bulk_update(rows: Any, objs: Any, fields: Any, *more: Any, **options: Any) -> int:
-        rows._for_write = True
-        if not (loops := _loops_on(rows.db)) or not fields:
-            return plain(rows, objs, fields, *more, **options)
-        objects, names, meta = tuple(objs), list(fields), rows.model._meta
-        written = [it for it in map(meta.get_field, names) if it.concrete]
-        guarded = [(it, *entry) for it in objects if (entry := _loaded.get(it._state)) and entry[0] in loops]
-        if not guarded:
-            return plain(rows, objects, names, *more, **options)
-        # Its commit is validated against the rows that are compared.
-        with transaction.atomic(using=rows.db):
-            table = rows.model._base_manager.using(rows.db)
-            present = table.in_bulk([it.pk for it, _, _ in guarded])
-            rivals = {it: it.rivals() for it in loops}
-            writes = []
-            for instance, loop, loaded in guarded:
-                values = ((it, getattr(instance, it.attname)) for it in written if it.attname in loaded)
-                checked = {it: value for it, value in values if not _is_expression(value)}
-                # A row that has gone is not written.
-                row = present.get(instance.pk)
-                if row and loop.has_rival_changed(loaded, instance.pk, checked, row, rivals[loop]):
-                    raise _changed(rows.model)
-                writes += [(loop, field, instance.pk, value) for field, value in checked.items()]
-            count = plain(rows, objects, names, *more, **options)
-            for loop, field, key, value in writes:
-                loop.note_write(field, key, _Value(field, value, loop.connection, rivals[loop]))
-        return count
+    def bulk_update(rows: Any, objs: Any, fields: Any, *more: Any, **options: Any) -> Any:
+        return _write_many(rows, objs, fields, lambda objects, names: plain(rows, objects, names, *more, **options))
 
     return bulk_update
+
+
+def _checking_upserts(plain: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(plain)
+    def bulk_create(rows: Any, objs: Any, *more: Any, **options: Any) -> Any:
+        given = options | dict(zip(_BULK_OPTIONS, more, strict=False))
+        if not given.get("update_conflicts"):
+            return plain(rows, objs, *more, **options)
+        fields = given.pop("update_fields", None)
+        return _write_many(rows, objs, fields, lambda objects, names: plain(rows, objects, update_fields=names, **given))
+
+    return bulk_create
+
+
+def _upserting(plain: Callable[..., Any]) -> Callable[..., Any]:
+    """Its object is new to the program, which has computed the values beforehand."""
+
+    @functools.wraps(plain)
+    def update_or_create(*arguments: Any, **options: Any) -> Any:
+        before = _is_upsert.set(True)
+        try:
+            return plain(*arguments, **options)
+        finally:
+            _is_upsert.reset(before)
+
+    return update_or_create
 
 
 def _checking(plain: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(plain)
     def update(instance: Model, rows: Any, using: str, key: Any, values: Any, *more: Any, **options: Any) -> Any:
-        def write(chosen: Any) -> Any:
+        def unchecked(chosen: Any) -> Any:
             return plain(instance, chosen, using, key, values, *more, **options)
 
-        loop, loaded = _loaded.get(instance._state, (None, _Row()))
-        if is_fresh := not (loop and loop.readers):
-            sharing = ((it, row) for it in _loops_on(using) if (row := it.rows.get(_name(rows.model._meta, key))))
-            loop, loaded = next(sharing, (None, loaded))
-        checked = {it: value for it, _, value in values if it.attname in loaded and not _is_expression(value)}
-        if not (loop and loop.readers and checked) or loop.connection.alias != using:
-            return write(rows)
-        if (first_key := loaded.get((pk := rows.model._meta.pk).attname)) and not first_key.matches(pk, key, loop.connection):
-            return write(rows)
-        return _write_unless_changed(loop, loaded, rows, key, checked, write, rows, is_fresh=is_fresh)
+        write: Callable[[Any], Any] = unchecked
+        for loop, loaded, is_fresh in _guards(instance, rows.model._meta, key, using):
+            if old := {it: value for it, _, value in values if it.attname in loaded and not _is_expression(value)}:
+                write = functools.partial(
+                    _write_unless_changed, loop, loaded, key=key, checked=old, write=write, table=rows, is_fresh=is_fresh
+                )
+        return write(rows)
 
     return update
