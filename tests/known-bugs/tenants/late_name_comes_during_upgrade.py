@@ -13,10 +13,10 @@ import time
 
 from rig import programs
 from rig.by_url import pf, serve, write
-from rig.etcd import etcd
+from rig.etcd import etcd, until_healthy
 from rig.script import CONTROL, TMP, in_thread, need, verdict, wait_for
 
-store, listener = etcd("etcd"), socket.create_server(("127.0.0.1", 0))
+store, listener = until_healthy(etcd("etcd")), socket.create_server(("127.0.0.1", 0))
 # The first write that has all of these bytes stalls its link.
 marks, held, links = [], [], []
 
