@@ -177,7 +177,7 @@ These are processor seconds of a test and all its descendants, by `perf stat`. T
 | the other 3,045 | 4,800 s | 14,200 s | 0.3 |
 
 That is ten minutes of 32 cores, so the run was not short of processor time. It was spent in the wrong order. The 48 slots assumed two thirds of a core each, but the replays, Ceph and the trials came first, and need about a core for each slot.
-Beside them ran 16 scripts, five other checks and the build of the previous release. One trial that takes 94 s took 303 s, and the longest took 607 s of the 900 at which a test is ended.
+Beside them ran 16 scripts, five other checks and the build of the previous release. One trial that takes 94 s took 303 s, and the longest, which takes 268 s, took 607 s of the 900 at which a test is ended.
 The other checks had `nice`, and so were starved most, though they start servers too. The disk was a small part: in three hours with three whole runs, some task waited for it for 309 s, and for a core for 4,596 s.
 
 | change | what it gains |
@@ -209,6 +209,8 @@ Comparing each test's time across five runs found more than waiting for failures
 | `later_batches_do_not_lock_their_table` | It repeated a busy batch once, which could be busy too. | It needs no repeat. Its bug has since been fixed. |
 | `regions/follow_ends_in_stall_and_stops_source` | Its pauses and its waits for four processes added up. | Each stall goes by the clock. **It still has only about a second to spare**, since a stall of 10 s rightly stops a source. |
 | `cells/retirement_fills_successor` | A cell on a nearly full disk gets no new database. | Both cells have disks of their own. Other tests with several cells may still need a tenth of the disk free. |
+| three scripts with a proxy before etcd | On an idle machine the server dialled before etcd listened, and the proxy ended the script. | They wait for etcd. |
+| `merges_match_a_serial_run_under_locks…`, in round 803 | The replay fetched again from a cursor whose first step had been interrupted. rusqlite then gives no row, and the judge's cursor gave one. | It fetches no more from such a cursor. |
 | seven other scripts of open bugs, found by reading all | Each had a pause of 0.05 to 25 s stand for an event, or too few tries. | They wait for the event. Each still shows its bug, and its control does not. |
 | `a_sound_member_is_not_erased_for_failing_to_start`: 9 s, and once 132 s of its 240 | Probably the supervisor's wait of 120 s for a straggler. | none |
 

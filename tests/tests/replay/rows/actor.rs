@@ -374,7 +374,8 @@ impl<'a> Actor<'a> {
 
     fn use_cursor(&mut self, session: &Session, cursor: &mut Rows<'_>, end: Option<&str>) -> Option<()> {
         self.note(Operation::Fetch(1), session.fetch(cursor, 1))?;
-        let is_open = !self.steps.last()?.answer.rows.is_empty();
+        let first = &self.steps.last()?.answer;
+        let (is_open, has_been_ended) = (!first.rows.is_empty(), first.error == Some(ffi::SQLITE_INTERRUPT));
         self.pause(2);
         match (end, self.rng.u32(..5)) {
             (Some(end), _) => self.run(session, kept(end))?,
@@ -392,6 +393,10 @@ impl<'a> Actor<'a> {
             self.run(session, query)?;
         }
         let count = pick(&mut self.rng, &[0, 1, 50]);
+        // After an error rusqlite gives no row and asks SQLite nothing, while the judge's cursor was never interrupted.
+        if has_been_ended {
+            return Some(());
+        }
         let answer = session.fetch(cursor, count);
         // If SQLite was interrupted as it loaded the schema, it takes that for a change, and `ROLLBACK TO` ends all cursors.
         let was_interrupted = self.steps.iter().any(|step| step.answer.error == Some(ffi::SQLITE_INTERRUPT));
