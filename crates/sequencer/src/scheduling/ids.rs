@@ -8,12 +8,9 @@ use pagefold_protocol::rows::{AllocationKind, Counter, IdRequest, LockMode, MOST
 use pagefold_validator::RangeLock;
 
 use super::lock_table::{Lock, Obstacles, Resource};
-use super::rowid_allocations::{Obstacle, Stance};
+use super::rowid_allocations::Obstacle;
 use super::tuning::LONG_HEAD_START;
 use super::tuning::ids::{CROWD, LONGEST_VACANCY, SHORTEST_VACANCY, VACANCY_TRANSACTIONS};
-use super::tuning::spacing::{
-    FEWEST_WAITERS, HOLDERS_FOR_EACH_WAITER, LONGEST_LEAD, PACE_MEMORY, RIVALS, SHORTEST_LINE, USUAL_SILENCES,
-};
 use super::writer::{Place, State, Wait, Writer};
 use super::{Scheduler, WriterId};
 
@@ -66,7 +63,7 @@ impl Scheduler {
         let urgency = self.writers.get(&id).map_or(0, stakes) + u32::from(has_ids);
         let rank = self.rank(id, LONG_HEAD_START * urgency, now);
         let mut obstacles = Obstacles::default();
-        if !self.allocations.would_fill_vacancy(id, request, &self.stance(id, now)) {
+        if !self.allocations.would_fill_vacancy(id, request) {
             // It has its number, and those in the queue are waiting for it.
             if !(has_ids && self.allocations.is_entangled(table)) {
                 obstacles = self.locks.obstacles(id, &locks, rank.strict(), |_| true);
@@ -112,8 +109,7 @@ impl Scheduler {
             return Ok(wrong);
         }
         let is_new = self.allocations.tables_of(id).all(|it| it != request.counter.table);
-        let stance = &self.stance(id, now);
-        let taken = self.allocations.take(id, request, stance, max_rowid, saved);
+        let taken = self.allocations.take(id, request, max_rowid, saved);
         self.wake_nudged(now);
         self.wake_followers(
             id,
@@ -124,37 +120,6 @@ impl Scheduler {
             Ok(allocation) => Ok(allocation),
             Err(obstacle) if self.wait_for(id, obstacle, request.counter.table, now) => Err(()),
             Err(_) => Ok(None),
-        }
-    }
-
-    /// What decides where in a line a writer is to stand that asks for ids now.
-    fn stance(&self, id: WriterId, now: Instant) -> Stance {
-        // With ids in another table, it has its place in the order of commits already.
-        let is_free = !self.allocations.is_holder(id);
-        let waiters = self.empty_handed_waiters();
-        let is_awaited = waiters >= RIVALS && self.locks.keeps_out(id, RIVALS);
-        let defers = is_free
-            && !is_awaited
-            && waiters >= FEWEST_WAITERS
-            && !super::trials::is_on("TRY_NO_KEPT_PLACES");
-        Stance {
-            now,
-            is_awaited,
-            defers_by: if defers { (waiters as f32 * HOLDERS_FOR_EACH_WAITER) as usize } else { 0 },
-            longest_deferral: self.usual_silence * USUAL_SILENCES,
-            pace: self
-                .paces
-                .get(&id.link)
-                .copied()
-                .filter(|_| is_free && !super::trials::is_on("TRY_NO_LEADS")),
-        }
-    }
-
-    /// A process has taken this long from an answer to its next request.
-    pub(super) fn note_pace(&mut self, link: u64, silence: Duration) {
-        if self.writers.len() >= SHORTEST_LINE {
-            let pace = self.paces.entry(link).or_insert(self.usual_silence);
-            *pace = (*pace * (PACE_MEMORY - 1) + silence.min(LONGEST_LEAD)) / PACE_MEMORY;
         }
     }
 

@@ -43,7 +43,7 @@ impl Scheduler {
     pub(super) fn watch_intake(&mut self, now: Instant) {
         // No line can move while the log is slow, and that is when a crowd gathers.
         // A line of ids that stands at a vacancy lets nobody out, and only a newcomer can fill that.
-        let lacks_newcomers = self.allocations.has_overdue_vacancy(now);
+        let lacks_newcomers = self.allocations.has_vacancy();
         let now = self.last_commit.filter(|_| !self.at_log.is_empty()).unwrap_or(now);
         let beyond = (self.taken_in() + ROOM_IN_A_TICK).saturating_sub(LOWEST_LIMIT);
         let Intake { extra, in_line, outside, aside, moved } = &mut self.intake;
@@ -64,9 +64,7 @@ impl Scheduler {
                     *outside += 1
                 }
                 Place::Behind(_, Wait::RowidAllocation(_)) | Place::ReleasedAllocation
-                    if writer.is_committing()
-                        && finished < MOST_FINISHED
-                        && !super::trials::is_on("TRY_COUNT_COMMITS") =>
+                    if writer.is_committing() && finished < MOST_FINISHED =>
                 {
                     finished += 1
                 }
@@ -79,9 +77,7 @@ impl Scheduler {
     /// Moves the limit by one for a commit. It rises only for as long as most of it is used.
     pub(super) fn steer_intake(&mut self, has_waited: bool, now: Instant) {
         let is_needed = self.taken_in() >= LOWEST_LIMIT / 2 + self.intake.extra;
-        let may_rise = is_needed
-            && self.intake.in_line + if super::trials::is_on("TRY_NO_ASIDE") { self.intake.aside } else { 0 }
-                < LONG_LINES;
+        let may_rise = is_needed && self.intake.in_line < LONG_LINES;
         let Intake { extra, moved, .. } = &mut self.intake;
         *extra = if may_rise { *extra + 1 } else { extra.saturating_sub(1) };
         if has_waited {
@@ -100,7 +96,6 @@ impl Scheduler {
     }
 
     fn taken_in(&self) -> usize {
-        let aside = if super::trials::is_on("TRY_NO_ASIDE") { 0 } else { self.intake.aside };
-        self.writers.len().saturating_sub(self.intake.outside + aside)
+        self.writers.len().saturating_sub(self.intake.outside + self.intake.aside)
     }
 }

@@ -23,8 +23,6 @@ use pagefold_validator::{RangeLock, WriterId};
 const MOST_IN_A_QUEUE: usize = 4096;
 const MOST_BYTES: usize = 8 << 20;
 const MOST_QUEUES_OF_A_WRITER: usize = 512;
-/// Only so many of a writer's ranges in a tree are looked at, to see whether it is awaited.
-const MOST_COMPARED: usize = 8;
 
 /// Something that a writer can hold.
 #[derive(Clone, Debug)]
@@ -272,22 +270,6 @@ impl LockTable {
         own.any(|entry| {
             matches!(&entry.lock, Lock::Range(held) if held.mode != LockMode::Exclusive && held.overlaps(wanted, work_budget))
         })
-    }
-
-    /// Whether so many requests wait for ranges that a writer holds.
-    pub fn keeps_out(&self, writer: WriterId, requests: usize) -> bool {
-        let (mut work_budget, mut count) = (WorkBudget::RANGES, 0);
-        for queue in self.trees_of(writer).map(|root| self.queue(Resource::Keys(root))) {
-            for own in queue.iter().filter(|entry| entry.is_held_by(writer)).take(MOST_COMPARED) {
-                for other in queue.iter().filter(|entry| entry.rank.is_some() && entry.is_near(own.span)) {
-                    count += usize::from(own.lock.conflicts_with(&other.lock, &mut work_budget));
-                    if count == requests || work_budget.left() == 0 {
-                        return count == requests;
-                    }
-                }
-            }
-        }
-        false
     }
 
     /// Records that a writer waits for some locks.

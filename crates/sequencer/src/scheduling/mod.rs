@@ -31,7 +31,6 @@ mod slow_writers;
 mod stragglers;
 mod tree_locks;
 mod trees;
-mod trials;
 pub mod tuning;
 mod wait_graph;
 mod wait_queue;
@@ -140,8 +139,6 @@ pub struct Scheduler {
     usual_wait: Duration,
     /// How long a writer takes from an answer to its next request.
     usual_silence: Duration,
-    /// The same for each link, while there are many writers.
-    paces: HashMap<u64, Duration>,
     is_always_contended: bool,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
     at_log: Vec<WriterId>,
@@ -151,7 +148,6 @@ pub struct Scheduler {
     /// How many pages a commit usually allocates.
     growth: f32,
     random: RandomAdvice,
-    trace: trials::Trace,
 }
 
 impl Scheduler {
@@ -270,7 +266,7 @@ impl Scheduler {
             .and_modify(|it| it.has_locked_reads = self.locks.trees_of(id).next().is_some());
         if let Some(State::Running { heard }) = self.state_of(id) {
             let silence = now.saturating_duration_since(heard);
-            self.note_pace(id.link, silence);
+            self.stragglers.note_silence(silence);
             let silence = silence.min(self.lease);
             self.usual_silence = (self.usual_silence * (SILENCE_MEMORY - 1) + silence) / SILENCE_MEMORY;
         }
@@ -354,7 +350,6 @@ impl Scheduler {
                 self.end_unless_slow(id, now);
             }
         }
-        self.trace(now);
         self.pass_stragglers(now);
         self.watch_protected(now);
         self.end_long_drains(now);
@@ -406,7 +401,7 @@ impl Scheduler {
     /// A process has gone.
     pub fn forget_link(&mut self, link: u64) {
         self.contention.forget(link);
-        self.paces.remove(&link);
+        self.stragglers.forget_link(link);
     }
 
     /// The writers that came over one link.
@@ -427,18 +422,19 @@ impl Scheduler {
     pub fn bytes(&self) -> usize {
         let items = self.writers.capacity() + self.concurrency_limits.len() + self.allocations.table_count();
         items * ITEM_BYTES
-            + self.paces.capacity() * size_of::<(u64, Duration)>()
             + self.trees.bytes()
             + self.locks.bytes()
             + self.protected.bytes()
+            + self.stragglers.bytes()
     }
 
     /// Gives back most of that memory, unless somebody is writing.
     pub fn shed(&mut self) {
         if self.is_idle() {
             (self.writers, self.ready, self.locks, self.at_log) = Default::default();
-            (self.concurrency_limits, self.allocations, self.paces) = Default::default();
+            (self.concurrency_limits, self.allocations) = Default::default();
             self.trees.shrink();
+            self.stragglers.shed();
         }
     }
 

@@ -45,15 +45,7 @@ impl Scheduler {
         }
         let (queued, losses) = self.writers.get(&id).map_or((None, 0), |it| (it.queued, it.losses));
         let is_empty_handed = queued.map_or_else(|| !self.holds_anything(id), |it| it.is_empty_handed);
-        let rank = self.rank(
-            id,
-            if super::trials::is_on("TRY_SHORT_HEAD_START") {
-                super::tuning::HEAD_START
-            } else {
-                RETRY_HEAD_START
-            } * losses.into(),
-            now,
-        );
+        let rank = self.rank(id, RETRY_HEAD_START * losses.into(), now);
         let passing =
             if ordered.is_some() { rank.strict() } else { rank.passing(self.seniority_among_waiters(), now) };
         let obstacles = self.locks.obstacles(id, locks, passing, |_| true);
@@ -62,13 +54,9 @@ impl Scheduler {
             let rival = others.find(|(other, _)| self.allocations.share_a_line(id, *other));
             let root = rival.and_then(|(_, lock)| lock.tree()).or(ordered).unwrap_or(first);
             self.trees.locked_in_line(root, rival.is_some());
-            if rival.is_some() || ordered.is_some() {
-                self.allocations.note_upset(id);
-            }
         }
         // The rivals of one who holds something may be waiting for that, and so would never go first.
-        let may_be_passed =
-            obstacles.has_earlier_rival && is_empty_handed && !super::trials::is_on("TRY_STRICT_RANGES");
+        let may_be_passed = obstacles.has_earlier_rival && is_empty_handed;
         let wait = self.grant_or_queue(id, locks, rank, obstacles, now);
         if let Some(queued) = queued.filter(|_| wait.is_none()) {
             self.usual_wait =

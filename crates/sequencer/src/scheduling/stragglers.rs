@@ -4,64 +4,100 @@
 //! that have been learned for slow writers are far too long for that. So a busy database spends a few attempts to pass such a
 //! *straggler*, whose ids go to the next writer. journal/relays-speed.md has the measurements.
 //!
-//! The holder of a busy row does the same in overload, since that row's line takes the others' places in the intake
+//! Those who wait to commit keep their rows. So while writers queue for rows, each stall lowers the database's rate, and it spends
+//! more attempts (journal/passing-sooner.md).
+//!
+//! The holder of a busy row is passed too in overload, since that row's line takes the others' places in the intake
 //! (journal/ids-in-overload.md).
 
 use std::time::{Duration, Instant};
 
-use super::tuning::stragglers::{
-    COMMITS_FOR_EACH, CROWD, MOST_SAVED, ONE_IN, UNTIL_HEARTBEAT, USUAL_SILENCES,
-};
+use foldhash::HashMap;
+
+use super::tuning::stragglers::*;
 use super::writer::{State, Writer};
 use super::{Scheduler, WriterId};
-
-const MOST_CREDIT: u32 = MOST_SAVED * COMMITS_FOR_EACH;
 
 #[derive(Default)]
 pub struct Stragglers {
     /// Commits earn this, and passing a straggler spends it.
     credit: u32,
     count: u32,
+    /// About the median time from an answer to the next request.
+    median_silence: Duration,
+    /// For each link that has committed beside a backlog, how often it has been passed since.
+    passes: HashMap<u64, u8>,
 }
 
 impl Stragglers {
-    pub fn note_commit(&mut self) {
-        self.credit = MOST_CREDIT.min(self.credit + 1);
+    pub fn forget_link(&mut self, link: u64) {
+        self.passes.remove(&link);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.passes.capacity() * size_of::<(u64, u8)>()
+    }
+
+    pub fn shed(&mut self) {
+        self.passes = HashMap::default();
+    }
+
+    pub fn note_silence(&mut self, silence: Duration) {
+        let median = &mut self.median_silence;
+        let step = (*median).max(Duration::from_millis(1)) / MEDIAN_STEPS;
+        *median = if silence > *median { *median + step } else { median.saturating_sub(step) };
     }
 
     /// It grows as the credit falls, so that what is left goes to the longest stalls. `None` if there is too little.
-    fn time_allowed(&self, least: Duration) -> Option<Duration> {
-        (self.credit >= COMMITS_FOR_EACH).then(|| least * MOST_CREDIT / self.credit)
+    fn time_allowed(&self, least: Duration, terms: &Terms) -> Option<Duration> {
+        (self.credit >= terms.price).then(|| least * MOST_CREDIT / self.credit)
     }
 }
 
 impl Scheduler {
-    pub(super) fn pass_stragglers(&mut self, now: Instant) {
-        if super::trials::is_on("TRY_NO_PASSING") {
-            return;
+    /// A commit has come over this link.
+    pub(super) fn earn_passes(&mut self, link: u64) {
+        self.stragglers.credit = MOST_CREDIT.min(self.stragglers.credit + 1);
+        if self.empty_handed_waiters() > 0 {
+            self.stragglers.passes.insert(link, 0);
         }
-        let least = self.lease.max(self.usual_silence * USUAL_SILENCES);
-        for id in self.find(|_, writer| writer.silence(now) > least) {
-            let Some(time_allowed) = self.stragglers.time_allowed(least) else { return };
+    }
+
+    /// The least time for which a writer on this link is waited for, and the other terms.
+    fn terms_for(&self, link: u64) -> (Duration, &'static Terms) {
+        // A process that gets nothing through may be slow by nature, and its retries may come on new connections.
+        let gets_through = || self.stragglers.passes.get(&link).is_some_and(|it| *it < PASSES_IN_A_ROW);
+        match self.empty_handed_waiters() >= BACKLOG && gets_through() {
+            true => ((self.lease / 2).max(self.stragglers.median_silence * MEDIAN_SILENCES), &IN_A_BACKLOG),
+            false => (self.lease.max(self.usual_silence * USUAL_SILENCES), &WHEN_CALM),
+        }
+    }
+
+    pub(super) fn pass_stragglers(&mut self, now: Instant) {
+        for id in self.find(|_, writer| writer.silence(now) > self.lease / 2) {
+            let (least, terms) = self.terms_for(id.link);
+            let Some(time_allowed) = self.stragglers.time_allowed(least, terms) else { continue };
             let writer = &self.writers[&id];
             let State::Running { heard } = writer.state else { continue };
-            if now <= heard + time_allowed || !self.is_straggler(id, writer) {
+            if writer.losses > terms.most_losses
+                || now <= heard + time_allowed * (1 << writer.losses)
+                || !self.is_straggler(id, writer)
+            {
                 continue;
             }
-            if super::trials::is_on("TRY_PASS_MORE") {
-            } else if !writer.may_be_alive && writer.last_heartbeat <= heard {
+            let is_beating = terms.spares_the_living && writer.last_heartbeat > heard;
+            if !writer.may_be_alive && !is_beating {
                 // A slow writer that tries again on a new connection looks the same, until its first heartbeat comes.
-                self.stragglers.count = (self.stragglers.count + 1) % ONE_IN;
-                if self.stragglers.count == 0 {
+                self.stragglers.count = self.stragglers.count.wrapping_add(1);
+                if self.stragglers.count.is_multiple_of(terms.one_in) {
                     self.writers.entry(id).and_modify(|it| it.may_be_alive = true);
                     continue;
                 }
             } else if now <= heard.max(writer.last_heartbeat) + UNTIL_HEARTBEAT {
                 continue;
             }
-            self.stragglers.credit -=
-                if super::trials::is_on("TRY_PASS_MORE") { 24 } else { COMMITS_FOR_EACH };
-            self.trace.passes += 1;
+            self.stragglers.credit -= terms.price;
+            self.stragglers.passes.entry(id.link).and_modify(|it| *it = it.saturating_add(1));
             self.lapse(id, heard, now);
         }
     }
@@ -71,12 +107,6 @@ impl Scheduler {
         let finished = self.allocations.behind(id).filter(|other| self.is_committing(*other));
         let holds_up_crowd =
             finished.take(CROWD).count() == CROWD || self.are_lines_long() && self.has_line_for_lock(id);
-        // Those behind it would have to wait for the vacancies before it anyway.
-        let is_early = self.allocations.is_behind_spacing(id);
-        holds_up_crowd
-            && !is_early
-            && writer.losses <= u8::from(super::trials::is_on("TRY_PASS_MORE"))
-            && !has_much_to_lose
-            && !self.ready.contains(&id)
+        holds_up_crowd && !has_much_to_lose && !self.ready.contains(&id)
     }
 }

@@ -64,7 +64,7 @@ pub mod silence {
     pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
 }
 
-/// Silent writers behind whom a crowd waits. journal/relays-speed.md says where the values come from.
+/// Silent writers behind whom a crowd waits. journal/relays-speed.md and journal/passing-sooner.md say where the values come from.
 pub mod stragglers {
     use super::Duration;
 
@@ -72,12 +72,34 @@ pub mod stragglers {
     pub const CROWD: usize = 8;
     /// One is waited for this many times as long as writers are usually silent, and at least for the `--turn-lease`.
     pub const USUAL_SILENCES: u32 = 3;
-    /// So many commits pay for passing one, which keeps the losses under 1.6%. No more than the second number are saved up.
-    pub const COMMITS_FOR_EACH: u32 = 64;
-    pub const MOST_SAVED: u32 = 16;
-    /// One in so many is given the time to send a heartbeat, whose first comes after 200 ms at the latest.
-    pub const ONE_IN: u32 = 4;
+    /// While so many wait for rows, it is half that lease, or the second number times the median silence.
+    pub const BACKLOG: usize = 8;
+    pub const MEDIAN_SILENCES: u32 = 2;
+    /// But not for a process that has been passed so often since its last commit.
+    pub const PASSES_IN_A_ROW: u8 = 6;
+    /// Each silence moves the median by this fraction of itself.
+    pub const MEDIAN_STEPS: u32 = 64;
+    /// No more than so many commits are saved up to pay for passing.
+    pub const MOST_CREDIT: u32 = 1024;
+    /// The first heartbeat comes after 200 ms at the latest.
     pub const UNTIL_HEARTBEAT: Duration = Duration::from_millis(250);
+
+    /// How freely they are passed.
+    pub struct Terms {
+        /// So many commits pay for passing one.
+        pub price: u32,
+        /// One that has lost more often than this is waited for.
+        pub most_losses: u8,
+        /// One in so many is given the time to send a heartbeat.
+        pub one_in: u32,
+        /// Whether any other that has sent one is waited for too.
+        pub spares_the_living: bool,
+    }
+
+    /// A wait then only delays some commits, so under 1.6% of the attempts are spent.
+    pub const WHEN_CALM: Terms = Terms { price: 64, most_losses: 0, one_in: 4, spares_the_living: true };
+    /// A wait then lowers the database's rate.
+    pub const IN_A_BACKLOG: Terms = Terms { price: 12, most_losses: 2, one_in: 64, spares_the_living: false };
 }
 
 /// How many writers a database takes in at once. journal/thousand-machines.md says where the values come from.
@@ -170,46 +192,6 @@ pub mod ids {
     /// After that it gets half as many again as any of the last one or two times this many commits has taken, up to a limit.
     pub const BLOCK_MEMORY: u64 = 512;
     pub const LARGEST_USUAL_BLOCK: u32 = 64;
-}
-
-/// Vacancies that are left on purpose in a line of ids. journal/spacing-of-ids.md says where the values come from.
-pub mod spacing {
-    use super::{Duration, Threshold};
-
-    /// A line with fewer holders has none. There are few to wait for, and few to fill them.
-    pub const SHORTEST_LINE: usize = 8;
-    /// Nor has one with upsets this often, for each commit.
-    pub const UPSETS: Threshold = Threshold { once_in: 128, memory: 2048 };
-
-    /// No place is kept unless so many wait for rows, and hold nothing.
-    pub const FEWEST_WAITERS: usize = 8;
-    /// A writer is awaited if so many wait for its rows.
-    pub const RIVALS: usize = 3;
-    /// So many places are kept for each awaited writer that has come. The surplus lets them age before they are taken.
-    pub const PLACES_FOR_EACH: f32 = 1.25;
-    pub const MOST_PLACES_DUE: f32 = 4.0;
-    /// One is kept until this many stand behind it, for each who waits for rows. Any more would fill the intake.
-    pub const HOLDERS_FOR_EACH_WAITER: f32 = 1.5;
-    /// Or for this many times as long as writers are usually silent.
-    pub const USUAL_SILENCES: u32 = 8;
-
-    /// A process's pace is the mean of about so many of its silences.
-    pub const PACE_MEMORY: u32 = 16;
-    /// It is slow if that is this many times the line's usual one, and longer by `LEAST_LAG`.
-    pub const SLOW: f32 = 1.5;
-    pub const LEAST_LAG: Duration = Duration::from_millis(5);
-    /// Each newcomer moves the usual one by this fraction of itself.
-    pub const MEDIAN_STEPS: u32 = 128;
-    /// A lead lasts this many times the difference, since the slowest of a process's steps count.
-    pub const LAGS: u32 = 6;
-    pub const LONGEST_LEAD: Duration = Duration::from_secs(1);
-    pub const MOST_LEAD: usize = 1536;
-    /// An awaited writer takes one only if the difference is this great, and for no more than so many of its paces.
-    pub const LEAST_LAG_IF_AWAITED: Duration = Duration::from_millis(50);
-    pub const PACES_IF_AWAITED: u32 = 2;
-    /// It is turned into places by the mean of about so many gaps between newcomers. One long pause ends all leads for a while.
-    pub const GAP_MEMORY: u32 = 128;
-    pub const LONGEST_GAP: Duration = Duration::from_secs(10);
 }
 
 /// Having the database to oneself.

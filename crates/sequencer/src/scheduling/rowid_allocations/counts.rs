@@ -52,16 +52,6 @@ impl Counts {
         (is_firm && self.believes(writer)).then_some(count.min(LONGEST_RUN))
     }
 
-    /// Whether the latest commits have all taken so many ids.
-    pub fn is_usual(&self, count: u32) -> bool {
-        self.habit.0 == count && self.habit.1 >= HABIT
-    }
-
-    /// Whether the latest commit has taken another number than the one before.
-    pub fn has_just_varied(&self) -> bool {
-        self.habit.1 == 1
-    }
-
     /// A holder has needed more ids than it was given.
     pub fn break_habit(&mut self) {
         self.habit.1 = self.habit.1.min(HABIT);

@@ -14,9 +14,8 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::rows::{AllocationKind, Counter, IdRequest, MOST_COUNTERS};
+use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
 
-pub use self::line::Stance;
 use self::line::{Line, News, VacancySet};
 use super::WriterId;
 use super::frequency::Frequency;
@@ -136,15 +135,20 @@ impl RowidAllocations {
         followers
     }
 
-    /// Whether a writer would be given an allocation that others are waiting to see taken.
-    pub fn would_fill_vacancy(&self, writer: WriterId, request: &IdRequest, stance: &Stance) -> bool {
-        self.vacancy_for(writer, request, stance).is_some()
+    /// Whether any line has an allocation that waits to be taken.
+    pub fn has_vacancy(&self) -> bool {
+        self.lines.values().any(Line::has_vacancy)
     }
 
-    fn vacancy_for(&self, writer: WriterId, request: &IdRequest, stance: &Stance) -> Option<usize> {
+    /// Whether a writer would be given an allocation that others are waiting to see taken.
+    pub fn would_fill_vacancy(&self, writer: WriterId, request: &IdRequest) -> bool {
+        self.vacancy_for(writer, request).is_some()
+    }
+
+    fn vacancy_for(&self, writer: WriterId, request: &IdRequest) -> Option<usize> {
         let line = self.lines.get(&request.counter.table)?;
         let own_set = self.writers.get(&writer).and_then(|it| it.set);
-        line.vacancy_for(writer, request, own_set, stance, |other| self.is_ahead(other, writer))
+        line.vacancy_for(writer, request, own_set, |other| self.is_ahead(other, writer))
     }
 
     /// The holder that a writer has to wait for, if a table's line has no room for it.
@@ -199,10 +203,6 @@ impl RowidAllocations {
 }
 
 impl RowidAllocations {
-    pub fn describe_longest(&self) -> Option<(Option<Option<WriterId>>, String)> {
-        self.lines.values().max_by_key(|line| line.len()).map(Line::describe)
-    }
-
     pub fn table_count(&self) -> usize {
         self.lines.len()
     }
@@ -213,7 +213,6 @@ impl RowidAllocations {
         &mut self,
         writer: WriterId,
         request: &IdRequest,
-        stance: &Stance,
         max_rowid: i64,
         saved: Version,
     ) -> Result<Option<(i64, Option<u32>)>, Obstacle> {
@@ -226,14 +225,10 @@ impl RowidAllocations {
             return Ok(None);
         }
         self.settle(table, max_rowid);
+        let vacancy = self.vacancy_for(writer, request);
         let line = self.lines.entry(table).or_insert_with(|| Line::new(request.counter.clone(), saved));
         // The line may have been started by a statement that was planned before a change of the schema.
         line.counter.clone_from(&request.counter);
-        if request.kind == AllocationKind::InOrder && !self.writers.contains_key(&writer) {
-            line.space_out(writer, request, stance);
-        }
-        let vacancy = self.vacancy_for(writer, request, stance);
-        let line = self.lines.get_mut(&table).expect("it has just been looked up");
         let held = line.place_of(writer);
         let taken_set = vacancy.filter(|_| held.is_none()).and_then(|place| line.set_at(place));
         let Some(place) = held.or_else(|| line.join(writer, request, vacancy, max_rowid, &mut self.news))
@@ -286,9 +281,6 @@ impl RowidAllocations {
         for (table, max_rowid) in max_rowids {
             self.lines.entry(*table).and_modify(|line| line.note_commit(writer, *max_rowid, &is_held_up));
         }
-        if max_rowids.len() > 1 {
-            self.note_upset(writer);
-        }
         if max_rowids.iter().any(|(table, _)| self.is_one_at_a_time(*table)) {
             for (table, _) in max_rowids {
                 let line = self.lines.get_mut(table).filter(|line| !line.is_one_at_a_time());
@@ -298,13 +290,6 @@ impl RowidAllocations {
         if max_rowids.iter().any(|(table, _)| self.entangled.iter().any(|(other, _)| other == table)) {
             self.entangled.iter_mut().for_each(|(_, deadlocks)| deadlocks.note_occasion());
             self.entangled.retain(|(_, deadlocks)| !deadlocks.is_forgotten());
-        }
-    }
-
-    /// A holder has done something that depends on the order of its lines.
-    pub fn note_upset(&mut self, writer: WriterId) {
-        for table in self.writers.get(&writer).into_iter().flat_map(|it| &it.tables) {
-            self.lines.entry(*table).and_modify(|line| line.spacing.note_upset());
         }
     }
 
@@ -360,11 +345,6 @@ impl RowidAllocations {
         self.lines_of(other).any(|line| line.ahead_of(other).any(|holder| holder == Some(writer)))
     }
 
-    /// Whether a vacancy that was left on purpose comes before one of a writer's allocations.
-    pub fn is_behind_spacing(&self, writer: WriterId) -> bool {
-        self.lines_of(writer).any(|line| line.is_behind_spacing(writer))
-    }
-
     /// Those who have earlier allocations in a table than a writer has, the nearest first.
     pub fn ahead_of(&self, writer: WriterId, table: PageNo) -> impl Iterator<Item = WriterId> {
         self.lines.get(&table).into_iter().flat_map(move |line| line.ahead_of(writer)).flatten()
@@ -390,11 +370,6 @@ impl RowidAllocations {
     /// Whether any line has an allocation that was given back, and waits for a new holder.
     pub fn has_released(&self) -> bool {
         self.lines.values().any(Line::has_vacancy)
-    }
-
-    /// Whether one has waited for that since before this moment.
-    pub fn has_overdue_vacancy(&self, moment: Instant) -> bool {
-        self.lines.values().any(|line| line.has_overdue_vacancy(moment))
     }
 
     /// The writers who should ask again, because of what has changed in the lines since the last call.

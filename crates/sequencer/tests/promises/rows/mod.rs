@@ -15,7 +15,6 @@ mod precheck;
 mod predicate_locks;
 mod random;
 mod rowid_allocations;
-mod spacing;
 mod stalls;
 mod tree_locks;
 mod validation;

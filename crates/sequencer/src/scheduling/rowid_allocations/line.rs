@@ -3,10 +3,6 @@
 //! An *exact* allocation is right only if every id before it gets used. So one that is given back ahead of it stays as a
 //! *vacancy*, until somebody takes it. An *ordered* one is right as long as no higher id is committed first, so it needs no
 //! vacancies. No exact allocation can count on an ordered one, and so all that have been told their ids come first.
-//!
-//! Some vacancies are left on purpose. [`spacing`] says for whom.
-
-mod spacing;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -14,8 +10,6 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{AllocationKind, Counter, IdRequest};
 
-use self::spacing::Spacing;
-pub use self::spacing::Stance;
 use super::Obstacle;
 use super::counts::Counts;
 use super::window::Window;
@@ -44,7 +38,6 @@ pub struct Line {
     window: Window,
     /// A bit for each of the latest holders, which is set if it had no limit. The last one's is the lowest.
     unlimited: u8,
-    pub spacing: Spacing,
 }
 
 struct Slot {
@@ -74,13 +67,7 @@ pub struct VacancySet {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Holder {
     Writer(WriterId),
-    /// For an awaited writer.
-    KeptUntil(Instant),
-    /// One that was left on purpose has nobody to blame, and its time starts once it should have been taken.
-    Vacant {
-        since: Instant,
-        left_by: Option<WriterId>,
-    },
+    Vacant { since: Instant, left_by: Option<WriterId> },
 }
 
 /// Who stands where.
@@ -96,7 +83,6 @@ impl Line {
             counts,
             window,
             unlimited: u8::MAX << 1,
-            spacing: Spacing::default(),
         }
     }
 
@@ -145,8 +131,7 @@ impl Line {
 
     /// Whether its last holder had no limit, so that nobody could be beside it, and that is no rare exception.
     pub fn is_one_at_a_time(&self) -> bool {
-        self.unlimited & 1 == 1
-            && (self.unlimited > 1 || crate::scheduling::trials::is_on("TRY_ANY_UNLIMITED"))
+        self.unlimited & 1 == 1 && self.unlimited > 1
     }
 
     pub fn is_unproven(&self) -> bool {
@@ -181,16 +166,17 @@ impl Line {
         writer: WriterId,
         request: &IdRequest,
         own_set: Option<u64>,
-        stance: &Stance,
         must_follow: impl Fn(WriterId) -> bool,
     ) -> Option<usize> {
         let count =
             self.counts.to_grant(writer, request).filter(|_| request.kind == AllocationKind::InOrder)?;
+        let fits = |slot: &Slot| slot.writer().is_none() && slot.count == Some(count);
         let own = self
             .slots
             .iter()
-            .position(|it| it.has_room_for(count) && it.set.is_some_and(|set| Some(set.number) == own_set));
-        let place = own.or_else(|| self.place_to_take(count, stance))?;
+            .position(|it| fits(it) && it.set.is_some_and(|set| Some(set.number) == own_set));
+        let place = own
+            .or_else(|| self.slots.iter().position(|it| fits(it) && it.set.is_none_or(|set| set.is_open)))?;
         (!self.slots.range(place..).filter_map(Slot::writer).any(must_follow)).then_some(place)
     }
 }
@@ -213,14 +199,22 @@ impl Line {
             return Some(place);
         }
         let max_rowid = match self.slots.back() {
-            Some(last) => last.last_id()?,
+            Some(last) => last.max_rowid?.checked_add(last.count?.into())?,
             None => max_rowid,
         };
         let is_exact = !matches!(request.kind, AllocationKind::Ordered { .. });
         let must_be_first = request.kind == AllocationKind::Certain
             || is_exact && self.slots.back().is_some_and(|last| !last.is_exact);
         let max_rowid = (!must_be_first).then_some(max_rowid);
-        self.slots.push_back(Slot::new(holder, is_exact, max_rowid));
+        self.slots.push_back(Slot {
+            holder,
+            is_exact,
+            max_rowid,
+            count: None,
+            foretold: None,
+            set: None,
+            was_given_back: false,
+        });
         Some(self.len() - 1)
     }
 
@@ -250,9 +244,7 @@ impl Line {
             // The last in line may change its mind about how many it needs.
             None => self.counts.to_grant(writer, request).or_else(|| {
                 // A holder with no limit would stop the whole crowd until it has committed.
-                self.counts
-                    .by_habit(writer, request)
-                    .filter(|_| place >= CROWD && !crate::scheduling::trials::is_on("TRY_NO_HABIT"))
+                self.counts.by_habit(writer, request).filter(|_| place >= CROWD)
             }),
         };
         self.unlimited = self.unlimited << 1 | u8::from(slot.count.is_none());
@@ -269,10 +261,6 @@ impl Line {
         let slot = &self.slots[place];
         let used = slot.max_rowid.and_then(|own| u32::try_from(max_rowid.checked_sub(own)?).ok());
         self.counts.note_use(writer, slot.foretold.filter(|_| slot.is_exact), used.unwrap_or(0));
-        self.spacing.note_commit();
-        if self.counts.has_just_varied() {
-            self.spacing.note_upset();
-        }
         let next = self.slots.range(place + 1..).filter_map(Slot::writer).take(HELD_UP_HOLDERS);
         let is_too_long = next.filter(|other| is_held_up(*other)).count() == HELD_UP_HOLDERS;
         self.window.note_commit(self.slots.len(), is_too_long);
@@ -328,7 +316,6 @@ impl Line {
     /// Gives up on the last of those who stand behind a vacancy that nobody takes. They lose, and one of them takes it
     /// next time.
     pub fn tick(&mut self, timeout: Duration, now: Instant, news: &mut News) {
-        self.give_up_kept_places(now, news);
         let Some(Slot { holder: Holder::Vacant { since, left_by }, .. }) = self.slots.front_mut() else {
             return;
         };
@@ -369,7 +356,6 @@ impl Line {
         for writer in self.slots.drain(places).filter_map(|slot| slot.writer()) {
             news.dropped.push((writer, self.counter.table));
             self.window.note_drop();
-            self.spacing.note_upset();
         }
     }
 
@@ -381,18 +367,6 @@ impl Line {
 }
 
 impl Slot {
-    fn new(holder: Holder, is_exact: bool, max_rowid: Option<i64>) -> Self {
-        Self { holder, is_exact, max_rowid, count: None, foretold: None, set: None, was_given_back: false }
-    }
-
-    fn has_room_for(&self, count: u32) -> bool {
-        self.writer().is_none() && self.count == Some(count)
-    }
-
-    fn last_id(&self) -> Option<i64> {
-        self.max_rowid?.checked_add(self.count?.into())
-    }
-
     fn writer(&self) -> Option<WriterId> {
         if let Holder::Writer(writer) = self.holder { Some(writer) } else { None }
     }
