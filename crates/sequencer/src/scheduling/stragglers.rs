@@ -49,8 +49,8 @@ impl Stragglers {
     }
 
     /// It grows as the credit falls, so that what is left goes to the longest stalls. `None` if there is too little.
-    fn time_allowed(&self, least: Duration, terms: &Terms) -> Option<Duration> {
-        (self.credit >= terms.price).then(|| least * MOST_CREDIT / self.credit)
+    fn time_allowed(&self, least: Duration, haste: &Haste) -> Option<Duration> {
+        (self.credit >= haste.price).then(|| least * MOST_CREDIT / self.credit)
     }
 }
 
@@ -63,8 +63,8 @@ impl Scheduler {
         }
     }
 
-    /// The least time for which a writer on this link is waited for, and the other terms.
-    fn terms_for(&self, link: u64) -> (Duration, &'static Terms) {
+    /// The least time for which a writer on this link is waited for, and how freely it is passed.
+    fn haste_for(&self, link: u64) -> (Duration, &'static Haste) {
         // A process that gets nothing through may be slow by nature, and its retries may come on new connections.
         let gets_through = || self.stragglers.passes.get(&link).is_some_and(|it| *it < PASSES_IN_A_ROW);
         match self.empty_handed_waiters() >= BACKLOG && gets_through() {
@@ -75,28 +75,28 @@ impl Scheduler {
 
     pub(super) fn pass_stragglers(&mut self, now: Instant) {
         for id in self.find(|_, writer| writer.silence(now) > self.lease / 2) {
-            let (least, terms) = self.terms_for(id.link);
-            let Some(time_allowed) = self.stragglers.time_allowed(least, terms) else { continue };
+            let (least, haste) = self.haste_for(id.link);
+            let Some(time_allowed) = self.stragglers.time_allowed(least, haste) else { continue };
             let writer = &self.writers[&id];
             let State::Running { heard } = writer.state else { continue };
-            if writer.losses > terms.most_losses
+            if writer.losses > haste.most_losses
                 || now <= heard + time_allowed * (1 << writer.losses)
                 || !self.is_straggler(id, writer)
             {
                 continue;
             }
-            let is_beating = terms.spares_the_living && writer.last_heartbeat > heard;
+            let is_beating = haste.spares_the_living && writer.last_heartbeat > heard;
             if !writer.may_be_alive && !is_beating {
                 // A slow writer that tries again on a new connection looks the same, until its first heartbeat comes.
                 self.stragglers.count = self.stragglers.count.wrapping_add(1);
-                if self.stragglers.count.is_multiple_of(terms.one_in) {
+                if self.stragglers.count.is_multiple_of(haste.one_in) {
                     self.writers.entry(id).and_modify(|it| it.may_be_alive = true);
                     continue;
                 }
             } else if now <= heard.max(writer.last_heartbeat) + UNTIL_HEARTBEAT {
                 continue;
             }
-            self.stragglers.credit -= terms.price;
+            self.stragglers.credit -= haste.price;
             self.stragglers.passes.entry(id.link).and_modify(|it| *it = it.saturating_add(1));
             self.lapse(id, heard, now);
         }

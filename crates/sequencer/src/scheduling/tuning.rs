@@ -85,7 +85,7 @@ pub mod stragglers {
     pub const UNTIL_HEARTBEAT: Duration = Duration::from_millis(250);
 
     /// How freely they are passed.
-    pub struct Terms {
+    pub struct Haste {
         /// So many commits pay for passing one.
         pub price: u32,
         /// One that has lost more often than this is waited for.
@@ -97,9 +97,9 @@ pub mod stragglers {
     }
 
     /// A wait then only delays some commits, so under 1.6% of the attempts are spent.
-    pub const WHEN_CALM: Terms = Terms { price: 64, most_losses: 0, one_in: 4, spares_the_living: true };
+    pub const WHEN_CALM: Haste = Haste { price: 64, most_losses: 0, one_in: 4, spares_the_living: true };
     /// A wait then lowers the database's rate.
-    pub const IN_A_BACKLOG: Terms = Terms { price: 12, most_losses: 2, one_in: 64, spares_the_living: false };
+    pub const IN_A_BACKLOG: Haste = Haste { price: 12, most_losses: 2, one_in: 64, spares_the_living: false };
 }
 
 /// How many writers a database takes in at once. journal/thousand-machines.md says where the values come from.
