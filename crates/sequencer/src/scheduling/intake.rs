@@ -24,6 +24,8 @@ use super::writer::{Place, State, Wait};
 pub struct Intake {
     /// How far the limit is above the lowest.
     extra: usize,
+    /// A limit for this tick alone, while a line of ids stands at a vacancy. Only a newcomer can fill that.
+    for_vacancies: usize,
     /// As of the last tick, those who wait for permits, rows, pages or an allocation of ids, and those who wait for a tree or the database.
     in_line: usize,
     outside: usize,
@@ -36,18 +38,18 @@ pub struct Intake {
 impl Scheduler {
     /// Whether new writers should be held back. Ask only while there are ticks.
     pub fn is_full(&self) -> bool {
-        self.taken_in() >= LOWEST_LIMIT + self.intake.extra
+        self.taken_in() >= (LOWEST_LIMIT + self.intake.extra).max(self.intake.for_vacancies)
     }
 
     /// Counts those who wait, and makes room for a few more if their lines stand still or need them.
     pub(super) fn watch_intake(&mut self, now: Instant) {
+        let with_room = self.taken_in() + ROOM_IN_A_TICK;
+        self.intake.for_vacancies = if self.allocations.stands_at_vacancy() { with_room } else { 0 };
         // No line can move while the log is slow, and that is when a crowd gathers.
-        // A line of ids that stands at a vacancy lets nobody out, and only a newcomer can fill that.
-        let lacks_newcomers = self.allocations.has_vacancy();
         let now = self.last_commit.filter(|_| !self.at_log.is_empty()).unwrap_or(now);
-        let beyond = (self.taken_in() + ROOM_IN_A_TICK).saturating_sub(LOWEST_LIMIT);
-        let Intake { extra, in_line, outside, aside, moved } = &mut self.intake;
-        if lacks_newcomers || moved.is_none_or(|moved| now > moved + STANDSTILL) {
+        let beyond = with_room.saturating_sub(LOWEST_LIMIT);
+        let Intake { extra, in_line, outside, aside, moved, .. } = &mut self.intake;
+        if moved.is_none_or(|moved| now > moved + STANDSTILL) {
             *extra = beyond.max(*extra);
         }
         (*in_line, *outside, *aside) = (0, 0, 0);

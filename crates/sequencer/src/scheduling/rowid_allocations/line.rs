@@ -94,6 +94,10 @@ impl Line {
         self.slots.is_empty()
     }
 
+    pub fn begins_with_vacancy(&self) -> bool {
+        self.slots.front().is_some_and(|slot| slot.writer().is_none())
+    }
+
     pub fn has_vacancy(&self) -> bool {
         self.slots.iter().any(|slot| slot.writer().is_none())
     }

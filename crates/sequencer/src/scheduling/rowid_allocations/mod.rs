@@ -135,9 +135,9 @@ impl RowidAllocations {
         followers
     }
 
-    /// Whether any line has an allocation that waits to be taken.
-    pub fn has_vacancy(&self) -> bool {
-        self.lines.values().any(Line::has_vacancy)
+    /// Whether the first allocation of any line waits to be taken.
+    pub fn stands_at_vacancy(&self) -> bool {
+        self.lines.values().any(Line::begins_with_vacancy)
     }
 
     /// Whether a writer would be given an allocation that others are waiting to see taken.

@@ -71,6 +71,10 @@ fn a_vacancy_in_a_line_of_ids_lets_newcomers_in() {
     assert!(db.sequencer.is_full());
     db.pass(STEP);
     assert!(!db.sequencer.is_full());
+    // The room is gone with the vacancy. Otherwise each that a straggler leaves would raise the limit.
+    db.allocation(403, ITEMS, AllocationKind::InOrder, Some(1));
+    db.pass(STEP);
+    assert!(db.sequencer.is_full());
 }
 
 #[test]

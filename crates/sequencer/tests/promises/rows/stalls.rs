@@ -196,3 +196,31 @@ fn a_frozen_holder_of_a_busy_row_is_passed_sooner_while_the_lines_are_long() {
         assert_eq!(db.outcome(2), outcome);
     }
 }
+
+#[test]
+fn beside_a_backlog_even_retries_are_passed_but_a_slow_writer_still_gets_through() {
+    let mut db = Database::with_wide_window(1..=11);
+    for _ in 0..2 {
+        take_id(&mut db, 1);
+        pause(&mut db, 1, SECOND);
+        lose(&mut db, 1);
+    }
+    for _ in 0..1024 {
+        assert_eq!(db.commit(0, db.increment(1)), Committed);
+        db.flush();
+    }
+    for writer in 40..50 {
+        db.begin(writer, false);
+        db.lock(writer, 2..=2, LockMode::Exclusive);
+    }
+    db.pass(LEASE / 2);
+    for holder in [20, 21] {
+        assert_eq!(db.commit(holder, db.increment(1)), Committed);
+        db.flush();
+    }
+    let awaited = [0, 1, 2, 3].map(|losses| is_awaited_by_crowd(&mut db, 20, losses, 3 * LEASE));
+    assert_eq!(awaited, [false, false, false, true]);
+    // Each attempt comes on a new connection of one process, and so says nothing of the others.
+    let attempts = (1..20).find(|_| is_awaited_by_crowd(&mut db, 21, 0, 8 * LEASE));
+    assert!(attempts.is_some_and(|it| (7..=10).contains(&it)), "{attempts:?}");
+}
