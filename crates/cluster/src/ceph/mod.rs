@@ -96,9 +96,9 @@ fn settings(machine: &Machine) -> PathBuf {
     machine.data.join("ceph.conf")
 }
 
-/// One of Ceph's programs for which no commit waits. On a small machine they give way to the server and etcd.
+/// One of Ceph's programs for which no request waits.
 ///
-/// Most are in Python, and each check of a cell starts several at once. An OSD that recovers has a dozen threads at work.
+/// Most are in Python, and each check of a cell starts several at once. On a small machine they give way to the server and etcd.
 fn program(node: &Node, name: &str) -> Command {
     if std::thread::available_parallelism().is_ok_and(|cores| cores.get() > FEW_CORES) {
         return for_cluster(node, process::command(name));
@@ -115,7 +115,7 @@ fn for_cluster(node: &Node, mut command: Command) -> Command {
 
 /// One of Ceph's daemons, kept in the foreground and to the node's own address and ports.
 fn daemon(node: &Node, name: &str) -> Command {
-    let mut command = if node.me.role != Role::Mon {
+    let mut command = if node.me.role == Role::Mgr {
         program(node, name)
     } else {
         for_cluster(node, process::command(name))
