@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use pagefold_client::{Ids, Setting};
+use pagefold_format::DatabaseId;
 use pagefold_server::{DiskCache, Options};
-use pagefold_store::{Checksummed, CommitStore, Objects};
+use pagefold_store::{Checksummed, CommitStore, Objects, Op, Write};
 use pagefold_tests::{Sql, connect};
 use rustix::process::Signal;
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::failover::Cluster;
 use crate::ledger::Ledger;
@@ -129,6 +131,45 @@ fn a_busy_database_fails_over_and_is_read_whole_while_the_pack_store_hangs() {
             rack.servers.remove(owner);
             ledger.progress();
             read_all();
+        });
+    });
+}
+
+/// Sends a database's owner the planner's order to hand it over for overload, as design/formats.md describes that.
+fn order_move(rack: &Rack, database: DatabaseId, owner: usize, to: usize) {
+    const ORDER: u8 = 1;
+    const MOVE: u8 = 0;
+    const OVERLOAD: u8 = 2;
+    let letter = (database, Some((ORDER, MOVE, OVERLOAD, rack.address(to), 0_u16)));
+    let key = format!("invite/{:016x}/{database}", xxh3_64(rack.address(owner).as_bytes()));
+    let put = Op::Put(key.into(), postcard::to_stdvec(&letter).unwrap().into());
+    let store = Checksummed::new(rack.store.clone(), || true);
+    block_on(store.write(vec![Write { guards: vec![], ops: vec![put] }])).unwrap();
+}
+
+#[test]
+fn an_overloaded_server_keeps_a_database_until_its_successor_can_read_the_packs() {
+    with_packs_that_jam(|rack, packs, read_all| {
+        let (owner, database) = (rack.owner("shop"), admin(rack.address(0)).info("shop").unwrap().listing.id);
+        read_all();
+        let disk = TempDir::new().unwrap();
+        rack.add_with(Options {
+            disk: Some(DiskCache::open(disk.path().into(), 1 << 30).unwrap()),
+            ..Options::default()
+        });
+        let jam = packs.jam.blocking_write();
+        // Longer than a database takes to settle and a successor is given to warm up.
+        for _ in 0..16 {
+            order_move(rack, database, owner, 3);
+            thread::sleep(Duration::from_secs(1));
+            read_all();
+        }
+        drop(jam);
+        assert_eq!(rack.owner("shop"), owner);
+        eventually("it moved", || {
+            order_move(rack, database, owner, 3);
+            thread::sleep(Duration::from_secs(1));
+            rack.owner("shop") == 3
         });
     });
 }

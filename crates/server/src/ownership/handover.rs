@@ -28,7 +28,7 @@ const HOLDERS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a move that the planner has ordered. If that fails, the planner leaves the database alone for a while.
 const PLANNED_HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(10);
-/// How long such a move lets the new owner warm up. An urgent one then goes ahead, and any other is left for later.
+/// How long such a move lets the new owner warm up. Most are then left for later.
 const PLANNED_TIMEOUT: Duration = Duration::from_secs(8);
 /// Even a cold owner does better than a starved one.
 const STARVED_TIMEOUT: Duration = Duration::from_secs(3);
@@ -173,7 +173,7 @@ impl Handovers {
             Err(Refusal::Unavailable(why.into()))
         };
         let time_limit = if reason == Reason::Starvation { STARVED_TIMEOUT } else { PLANNED_TIMEOUT };
-        if !self.warm_up(entry, successor, time_limit).await? && !reason.is_urgent() {
+        if !self.warm_up(entry, successor, time_limit).await? && !reason.takes_a_cold_server() {
             return give_up("the other server is still warming up", Duration::ZERO);
         }
         if entry.owner.has_uploads() && !reason.is_urgent() {

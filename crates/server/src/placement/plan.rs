@@ -42,6 +42,12 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// Whether even a server that has none of its pages does better. One that is only overloaded does not: its successor may be
+    /// cold because the pack store is slow, and would then serve next to nothing.
+    pub fn takes_a_cold_server(self) -> bool {
+        matches!(self, Self::Shutdown | Self::Starvation | Self::Outgrown)
+    }
+
     /// Whether clients suffer until it has moved.
     pub fn is_urgent(self) -> bool {
         use Reason::*;
