@@ -188,6 +188,16 @@ Add a new entry to its subject below. If it replaces an older decision, mark tha
 - [Rehearsals for the whole fleet](rehearsals.md)
 - [A quick log and a quick machine for the busiest database](quick-log.md)
 - [The large run](the-large-run.md)
+- [The busiest cell on real machines](the-cell.md)
+- [Handing out exact ids out of turn](spacing-of-ids.md). **Superseded** by [passing-sooner.md](passing-sooner.md).
+- [Passing stragglers sooner](passing-sooner.md)
+- [Shortening the log's write](the-logs-write.md)
+- [Trips, packets and bytes](packets.md)
+- [Keeping slow relays out of a busy database's way](slow-relays.md)
+- [Fast processors, and fewer moves](fast-processors.md)
+- [A relay is only a cache](a-relay-is-only-a-cache.md)
+- [Telling readers from writers after a plain BEGIN](readers-and-writers.md)
+- [The second large run](the-second-large-run.md)
 - [Lookups in a slow group](lookups-in-a-slow-group.md)
 
 ## Backups, recovery and regions

@@ -59,3 +59,5 @@ A stand-in on two cores of a crowded machine had threads that work in bursts as 
 
 So it helps while OSDs recover, and hardly otherwise. In the real cell an OSD's own wait rose from 0.2 to 0.5 ms to 0.3 to 1.3, and the reactor's stayed at 0.2 to 0.5.
 A close standby's and a relay's reading into memory still does not give way.
+
+**The niceness has been taken out again** (828200ef had it). No real run showed a gain. On [500 machines](the-second-large-run.md#the-long-waits) one cell's gateways waited 1.5 to 2.6 ms for a core at each wake-up, while other cells' servers waited for them.

@@ -1,5 +1,7 @@
 # Handing out exact ids out of turn
 
+**Spacing has been deleted,** since [passing stragglers sooner](passing-sooner.md) gained more on real machines, and beside that it gained nothing. 14896ee9 has its last form, with leads of up to a second. The two rules for the intake remain.
+
 **A line of ids now leaves vacancies on purpose, so that the writers who matter wait for few earlier ids.** In a model of two real cells, the most commits a second rise by a fifth and by a half. Ids stay exact, and validation is unchanged.
 
 ## The problem
@@ -94,3 +96,22 @@ Slowness is judged against the line's own writers. Against the database's, a tab
 ## What is left
 
 In the slow case H is now about 60 + 27 + 33 ms. So the aim of 60 ms can't be met in the line of ids: it needs fewer or shorter steps, and a quicker log. Most of the remaining wait is for other awaited writers on slow machines.
+
+## On one machine
+
+These are release builds on a quiet machine, with three seeds. "After" is d023cb0e with only the scheduler's changes up to 14896ee9. Before and after ran on different hosts, and not in turn.
+
+| | before | after | without spacing | with spacing, and more passing |
+| --- | --- | --- | --- | --- |
+| the stand-in's commits a second, of 880 | 263, 312, 261 | 865, 871, 870 | | |
+| at 1.6 times the load, of 1,400 | 171 to 441 | 973, 949, 975 | 834, 853, 936 | 1,184, 1,172, 1,105 |
+| orders a second, with rollbacks | 340, 317, 317 | 334, 351, 348 | | |
+| with varying numbers of ids, as a share of its control | 0.86, 0.72, 0.77 | 0.82, 0.80, 0.87 | | |
+| `bench-orders django`, with 60 processes | 89, 91, 80 | 93, 95, 98 | | |
+
+The model also weighed [the rules for busy rows](busy-rows.md), each turned off alone, beside spacing. None of those was paired on real machines, and all were kept.
+
+| the most commits a second | all on | strict order among ranges | nobody aside | no passing |
+| --- | --: | --: | --: | --: |
+| uneven | 2,513 | 1,617 | 2,091 | 2,242 |
+| slow | 1,746 | 1,153 | 1,480 | 1,649 |

@@ -215,3 +215,5 @@ Comparing each test's time across five runs found more than waiting for failures
 | `a_sound_member_is_not_erased_for_failing_to_start`: 9 s, and once 132 s of its 240 | Probably the supervisor's wait of 120 s for a straggler. | none |
 
 In those measurements all 643 scripts passed, and the 3,046 other tests that could run there. The replays remain the likeliest to fail: their threads are not seeded, and two of those four runs took a path that the model lacked.
+
+The first whole run with these queues, in a new clone of 4de34a61, passed in 22 minutes. Other builds shared the machine for part of that time.

@@ -66,7 +66,9 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [After a cold copy was put back, names were wrong before and after `recover` (since closed)](cold-copy-has-wrong-names.md)
 - [A cold copy from before a pack store was replaced refuses the new store (since closed)](cold-copy-misses-new-mark.md)
 - [A cold copy from before the marks refused its own pack store](cold-copy-refuses-own-store.md)
+- [With relays, a cold owner read a commit's pages one at a time](cold-owner-reads-page-by-page.md)
 - [After a move or a restart, a large transaction that is alone can be busy](cold-owner-refuses-transaction.md)
+- [A cold server took a database that only its standby could open](cold-server-takes-database-from-standby.md)
 - [A commit was refused after another file had committed](commit-check-comes-too-late.md)
 - [A request was repeated after a thread or a queue had committed for it (since closed)](commit-for-a-request-is-repeated.md)
 - [A commit gave up after 8 seconds of an outage, whatever its timeout](commit-gives-up-early-in-outage.md)
@@ -91,6 +93,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A copy on new disks collected its original's history](copy-on-new-disks-collects-history.md)
 - [A copy on new disks purged a fork's dropped parent](copy-purges-dropped-relative.md)
 - [A corrected clock cost `at=` for a whole boot](corrected-clock-costs-whole-boot.md)
+- [Servers kept a wrong date after all machines were put right](corrected-dates-stay-wrong.md)
 - [A crafted file made `diff` and `blame` take quadratic time](crafted-file-stalls-diff-and-blame.md)
 - [A database of two pages took the console's memory](crafted-schema-kills-console.md)
 - [A crash forgot that commits were dated by a clock that is behind](crash-forgets-backdated-commits.md)
@@ -173,6 +176,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A recovery that had failed blocked every planned promotion](failed-recovery-blocks-promotion.md)
 - [`recover --release` printed no report if the release failed](failed-release-hides-report.md)
 - [A returned row of just over 16 MiB was lost if `TMPDIR` was unusable (since closed)](failed-spill-loses-returned-row.md)
+- [A failed step left the ids changed](failed-step-leaves-ids-changed.md)
 - [In Python, a failed transaction's queries succeeded without its own rows](failed-transaction-misses-own-rows.md)
 - [A failed transaction in Node outlasted its request (since closed)](failed-transaction-outlasts-request.md)
 - [A failover lost a row that `RETURNING` had given](failover-loses-returned-row.md)
@@ -266,6 +270,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [An interrupted fork left the whole database in TMPDIR](interrupted-fork-leaves-file-after-purge.md)
 - [After an interrupted reset, a driver's `commit()` succeeds with nothing saved (since closed)](interrupted-reset-loses-transaction.md)
 - [A loop saved its old rows over another's commit](iterator-saves-over-anothers-commit.md)
+- [A loop's `update()` overwrote another's commit](iterator-updates-by-old-row.md)
 - [A JDBC pool could not write after a busy commit](jdbc-pool-cannot-write-after-busy-commit.md)
 - [JDBC saved the later writes of a failed transaction alone](jdbc-saves-half.md)
 - [A job outside `run` wrote a local file in the place of one that was named in full](job-writes-named-file-locally.md)
@@ -293,6 +298,8 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [The lag left out dropped databases that were still to be copied](lag-ignores-dropped-databases.md)
 - [A predicate lock that had lapsed was given back after a failover (since closed)](lapsed-predicate-lock-is-reclaimed.md)
 - [A large commit makes the open transactions of other tables busy (open)](large-commit-makes-others-busy.md)
+- [A large commit never got through a relay on a slow link](large-commit-never-passes-relay.md)
+- [A large commit stopped the readers at every relay](large-commit-stalls-relayed-readers.md)
 - [A large commit took its tenant down](large-commit-takes-tenant-down.md)
 - [Many large commits of one tenant undid each other for minutes](large-commits-undo-each-other.md)
 - [After `ROLLBACK TO` of a large statement, the next write is busy](large-rollback-to-is-busy.md)
@@ -306,10 +313,11 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Six finds that there was no time for](late-finds-on-fences-and-stamps.md)
 - [Going back to disks that were mounted late leaves commits behind](late-mounted-disks-leave-commits-behind.md)
 - [etcd disks that were mounted late were erased](late-mounted-disks-were-erased.md)
-- [A name that `list` lacks can still appear (open)](late-name-comes-after-list.md)
+- [A name that `list` lacks can still appear](late-name-comes-after-list.md)
 - [During an upgrade, a name that was found missing can still appear (open)](late-name-comes-during-upgrade.md)
 - [The report of a lost row went to a call that ignored it](late-report-is-swallowed.md)
 - [A request that was read late lifted a fence](late-request-lifts-fence.md)
+- [Only a process's first batch locked its table](later-batches-do-not-lock-their-table.md)
 - [A line of losers overflowed the stack](line-of-losers-overflows-stack.md)
 - [A listed file was written locally on a machine that had no note (since closed)](listed-file-is-written-locally.md)
 - [A local file among databases could not be written (since closed)](local-file-among-databases-cannot-write.md)
@@ -323,7 +331,9 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [An insert of a row of over 4 MB was busy at once beside other writers](long-row-with-early-id-is-busy.md)
 - [A program that looked for a file in an outage could not be stopped](look-in-outage-ignores-stop.md)
 - [A loop caught an error that had ended its transaction, and committed the rest](loop-catches-error-and-commits-half.md)
+- [A loop that copies an old value overwrites another's commit (open)](loop-copies-old-value-and-overwrites.md)
 - [A loop that wrote as it read a cursor was left half done](loop-is-left-half-done.md)
+- [A loop that had read its row again overwrote another's commit](loop-reads-row-again-and-overwrites.md)
 - [With `autocommit=False`, a loop saved the later half of a lost transaction](loop-with-autocommit-false-saves-half.md)
 - [Loops and jobs were left half done with no conflict](loops-are-busy-for-no-conflict.md)
 - [A copy that failed changed the settings of one that had succeeded](losing-copy-changes-winners-settings.md)
@@ -353,6 +363,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [SIGTERM or a move failed an open transaction that had no conflict](move-fails-open-transaction.md)
 - [A move of 2 MB was refused with gigabytes free](move-needs-a-tenth-of-the-disk.md)
 - [A disk with both stores was refused at a new path](moved-disk-of-both-stores-is-refused.md)
+- [Moves brought about more moves](moves-bring-about-moves.md)
 - [A writer that waited through many moves got an I/O error](moves-use-up-waiters-timeout.md)
 - [Naming a SQLite was enough to have it trusted](named-sqlite-is-trusted.md)
 - [After a `DETACH`, a pragma read the detached file's table](namesake-lets-pragma-read-detached-file.md)
@@ -365,6 +376,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A new stream answered by an earlier stream's schema](new-stream-sees-old-schema.md)
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](new-table-is-taken-for-a-rollback.md)
 - [After a new token, an open waited out an outage](new-token-makes-open-wait.md)
+- [The file of current pages had only a large database's oldest pages](newest-pages-never-enter-the-file.md)
 - [A Node request answered inside a transaction that then lost (since closed)](node-answer-before-lost-commit.md)
 - [A response that has begun through Koa's or Fastify's own object is repeated (since closed)](node-begun-response-is-repeated.md)
 - [With a copy of `process.env`, Node wrote a local file](node-copied-env-writes-local-file.md)
@@ -420,6 +432,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [Retried opens kept a restarted server down](opens-keep-restarted-server-down.md)
 - [A connection that was closed in good order lost a row that `RETURNING` had given (since closed)](orderly-close-loses-returned-row.md)
 - [An outage counted twice against a waiting writer's timeout](outage-counts-twice.md)
+- [An overloaded server handed databases to servers that could not read them](overload-moves-database-to-cold-server.md)
 - [An overruled date hid a drop from the change feed](overruled-date-hides-drop.md)
 - [An overruled date judged tokens and dated new databases](overruled-date-judges-tokens.md)
 - [A wrong clock was overruled late, inexactly, or by the dead](overruling-is-late-and-inexact.md)
@@ -480,15 +493,18 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A read token could keep moving its database](read-token-moves-database.md)
 - [A read token can stop its database's writers by keeping a snapshot open (open)](read-token-pins-history.md)
 - [With `writers=one`, a transaction that only read kept the writers out (partly open)](reader-takes-the-lock.md)
+- [Readers locked busy rows, and slowed the writers beside them](readers-lock-busy-rows.md)
 - [Rebalancing gave databases away while the pack store was down](rebalancing-in-pack-outage.md)
 - [What owners remember of their last commits was charged to nobody](recent-changes-are-charged-to-nobody.md)
 - [`recover --verify` did not read a database that the backup lacked](recover-verify-skips-unbacked.md)
+- [After a recovery, the file of current pages was filled for ever](recovered-database-never-fills-its-file.md)
 - [A recovered drop outlasted its time](recovered-drop-outlasts-its-time.md)
 - [A follower took writes after a recovery in place](recovered-follower-takes-writes.md)
 - [A source that was recovered in place could not be followed again](recovered-source-cannot-be-followed.md)
 - [A recovered source forgot that its fence was sealed](recovered-source-forgets-seal.md)
 - [A fenced source took writes after a recovery in place](recovered-source-takes-writes.md)
 - [`recover` called the old cluster without TLS](recovery-calls-in-clear-text.md)
+- [`recover --from` a backup never asked about its running cluster](recovery-from-backup-of-live-cluster.md)
 - [`recover --from` copied a live cluster with no word](recovery-from-live-store-never-asks.md)
 - [A recovery lost its lock to the end of another, and went on without it](recovery-goes-on-without-lock.md)
 - [After a recovery, an unfinished copy passed for a tenant](recovery-hides-unfinished-copy.md)
@@ -514,6 +530,10 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A rehearsal failed another tenant's purge](rehearsal-fails-other-tenants-purge.md)
 - [A rehearsal's fork was in another scope](rehearsal-in-another-scope.md)
 - [A fork of a database that a relay had just taken over failed `verify` for good](relay-takes-over-without-digests.md)
+- [One relay that was cut off from the pack store stopped all writers](relay-without-packs-stops-writers.md)
+- [After a restart, relays came back one by one](relays-come-back-one-by-one.md)
+- [Idle relays kept an owner that no application could reach](relays-keep-unreachable-owner.md)
+- [Relays took a database from a sound owner](relays-undo-a-move.md)
 - [`recover --from --release` deleted a fork that it had passed over](release-destroys-unrecovered-fork.md)
 - [An admin could release a held database that was lost](release-ends-hold.md)
 - [After two disasters, `recover` fails for a database that is not missing (open)](release-fails-for-ever.md)
@@ -573,6 +593,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [`status` succeeded while a server went on taking a revoked token](revocation-not-taken-up.md)
 - [A revoked token kept its connections, and with them a lock](revoked-token-keeps-lock.md)
 - [A robbed group was kept down by the servers of other cells](robbed-group-is-kept-down-by-other-cells.md)
+- [Robbed machines stopped a line of exact ids](robbed-holders-stop-the-line.md)
 - [A `ROLLBACK` succeeded though a write before it was saved](rollback-succeeds-after-saved-write.md)
 - [`ROLLBACK TO` after a lost commit over two files gives `SQLITE_DONE` (since closed)](rollback-to-gives-done.md)
 - [Django confirmed orders that a busy `ROLLBACK TO` had undone](rollback-to-is-busy.md)
@@ -601,11 +622,12 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [With a rack lost, the guard went up and stayed up](second-osd-restart-stops-cell.md)
 - [A recovery under a date that was behind the last commit used version numbers twice](second-recovery-reuses-versions.md)
 - [A second session kept the snapshot of a lost call](second-session-keeps-lost-snapshot.md)
+- [With relays, a second session was not handed the first one's lock](second-session-loses-through-relays.md)
 - [sqlite3_serialize gave zeros for a page (since closed)](serialize-leaves-out-pages.md)
 - [The server filled its own disk's reserve](server-eats-its-disk-reserve.md)
 - [Servers read Ceph with its admin's key](servers-read-ceph-as-admin.md)
 - [A session with two binds was half saved, or lost updates](session-with-two-binds.md)
-- [A setting can come after its command has failed, if the pack store stalls (open)](setting-comes-after-stalled-pack-store.md)
+- [A setting can come after its command has failed, if the pack store stalls](setting-comes-after-stalled-pack-store.md)
 - [Rows that share their overflow pages made `diff` take memory without bound](shared-overflow-swells-diff.md)
 - [In an outage the shell's `.dump` gave 12 of 20,000 rows, and exited with 0](shell-dump-is-cut-short.md)
 - [The shell's `.import` exited with 0 and saved nothing](shell-import-saves-nothing.md)
@@ -630,7 +652,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A thread with a very small stack crashes as it opens a database (partly open)](small-stack-crashes.md)
 - [A snapshot moved under a leaf that its transaction had changed](snapshot-moves-under-changed-leaf.md)
 - [A source that had gone back to 0.2.0 was attested while it ran](source-gone-back-is-attested-while-running.md)
-- [A source that has gone back to 0.2.0 unseen is still attested (open)](source-gone-back-unseen-is-attested.md)
+- [A source that has gone back to 0.2.0 unseen is still attested](source-gone-back-unseen-is-attested.md)
 - [A source that had lost its term resumed without the word](source-without-its-term-resumes-unasked.md)
 - [A large update got an I/O error at every try](spilled-journal-ends-short.md)
 - [A conflict was an I/O error for a large blob behind a local file](spilling-blob-is-io-error.md)
@@ -650,6 +672,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [A starved server kept its databases](starved-server-keeps-databases.md)
 - [Statements went unheard after a new trace callback](statements-go-unheard.md)
 - [`status` succeeded with the pack store down](status-misses-dead-pack-store.md)
+- [`status` succeeded before a revocation had taken effect](status-passes-before-revocation.md)
 - [`status` could say that a sound group's replicas differ](status-says-replicas-differ.md)
 - [After a step back of the date, a recovery lost over a minute and `status` passed](step-back-hides-recovery-lag.md)
 - [After the dates had been behind, an expired time was answered](step-back-keeps-expired-time-open.md)
