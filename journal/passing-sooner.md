@@ -41,8 +41,8 @@ One more tick should cost nothing, so that row shows the noise: about a seventh.
 
 - The hasty rule applies only while eight or more wait for rows. Otherwise a stall delays some commits and costs no rate.
 - The time limit is at least twice the median silence, so that an application whose steps are all slow is not passed again and again. That was not in the trial.
-- A slow writer must still get through. Its fourth attempt is never passed. If it retries on new connections, its process is treated as in calm after six passes with no commit, and so is a process that has not yet committed.
-  A process that mixes quick commits with slow ones on new connections has only one chance in 64 of time for a heartbeat, for as long as the backlog lasts.
+- A slow writer must still get through. Its fourth attempt is never passed. A retry on a new connection does not say that it is one. So a process is treated as in calm once four of its writers have been passed and not heard of again,
+  and so is a process that has not yet committed. [The first form](bugs/slow-retries-on-new-connections-starve.md) of that let such a writer starve.
 
 `beside_a_backlog_even_retries_are_passed_but_a_slow_writer_still_gets_through` tests those.
 

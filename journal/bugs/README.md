@@ -647,6 +647,7 @@ It is marked "since closed" if a later change of design, among [the decisions](.
 - [One of two machines steps far back, and takes a database over (open)](slow-clock-of-two-machines.md)
 - [With one of three dates behind, versions are refused seconds before the window ends (since closed)](slow-clock-refuses-window.md)
 - [A slow disk wedged a lone server that had many databases](slow-disk-wedges-lone-server.md)
+- [Beside a backlog, a slow transaction that retried on new connections took 64 attempts](slow-retries-on-new-connections-starve.md)
 - [A commit never got through a slow tunnel](slow-tunnel-never-commits.md)
 - [The last commits of a crashed server that owned few databases reached no pack for minutes (since closed)](small-dead-owner-goes-unnoticed.md)
 - [A thread with a very small stack crashes as it opens a database (partly open)](small-stack-crashes.md)

@@ -493,6 +493,7 @@ impl Scheduler {
         }
         if losses > 0 && !self.is_writing(id) {
             self.slow_writers.note_retry(id);
+            self.stragglers.note_return(id);
         }
         self.writers.entry(id).or_insert_with(|| Writer::new(losses, now))
     }

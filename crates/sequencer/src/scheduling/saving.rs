@@ -23,7 +23,7 @@ impl Scheduler {
         (self.last_commit, self.head) = (Some(now), version);
         self.contention.note_commit(id.link, now);
         self.trees.committed();
-        self.earn_passes(id.link);
+        self.earn_passes(id);
         self.growth += (new_pages as f32 - self.growth) / headroom::MEMORY;
         self.note_writes(id, wrote);
         let Some(writer) = self.writers.get_mut(&id) else { return };

@@ -25,17 +25,22 @@ pub struct Stragglers {
     count: u32,
     /// About the median time from an answer to the next request.
     median_silence: Duration,
-    /// For each link that has committed beside a backlog, how often it has been passed since.
-    passes: HashMap<u64, u8>,
+    /// For each link that has committed beside a backlog, its writers that were passed, and have neither committed nor tried again.
+    passes: HashMap<u64, Vec<WriterId>>,
 }
 
 impl Stragglers {
+    /// A writer has committed, or says that it is trying again after a loss.
+    pub fn note_return(&mut self, id: WriterId) {
+        self.passes.entry(id.link).and_modify(|unheard| unheard.retain(|other| *other != id));
+    }
+
     pub fn forget_link(&mut self, link: u64) {
         self.passes.remove(&link);
     }
 
     pub fn bytes(&self) -> usize {
-        self.passes.capacity() * size_of::<(u64, u8)>()
+        self.passes.capacity() * size_of::<(u64, Vec<WriterId>, [WriterId; MOST_UNHEARD])>()
     }
 
     pub fn shed(&mut self) {
@@ -55,19 +60,20 @@ impl Stragglers {
 }
 
 impl Scheduler {
-    /// A commit has come over this link.
-    pub(super) fn earn_passes(&mut self, link: u64) {
+    /// This writer has committed.
+    pub(super) fn earn_passes(&mut self, id: WriterId) {
         self.stragglers.credit = MOST_CREDIT.min(self.stragglers.credit + 1);
         if self.empty_handed_waiters() > 0 {
-            self.stragglers.passes.insert(link, 0);
+            self.stragglers.passes.entry(id.link).or_default();
         }
+        self.stragglers.note_return(id);
     }
 
     /// The least time for which a writer on this link is waited for, and how freely it is passed.
     fn haste_for(&self, link: u64) -> (Duration, &'static Haste) {
-        // A process that gets nothing through may be slow by nature, and its retries may come on new connections.
-        let gets_through = || self.stragglers.passes.get(&link).is_some_and(|it| *it < PASSES_IN_A_ROW);
-        match self.empty_handed_waiters() >= BACKLOG && gets_through() {
+        // A retry on a new connection does not say that it is one, and so would be passed as often as it came.
+        let tells_of_retries = || self.stragglers.passes.get(&link).is_some_and(|it| it.len() < MOST_UNHEARD);
+        match self.empty_handed_waiters() >= BACKLOG && tells_of_retries() {
             true => ((self.lease / 2).max(self.stragglers.median_silence * MEDIAN_SILENCES), &IN_A_BACKLOG),
             false => (self.lease.max(self.usual_silence * USUAL_SILENCES), &WHEN_CALM),
         }
@@ -97,7 +103,11 @@ impl Scheduler {
                 continue;
             }
             self.stragglers.credit -= haste.price;
-            self.stragglers.passes.entry(id.link).and_modify(|it| *it = it.saturating_add(1));
+            if let Some(unheard) =
+                self.stragglers.passes.get_mut(&id.link).filter(|it| it.len() < MOST_UNHEARD)
+            {
+                unheard.push(id);
+            }
             self.lapse(id, heard, now);
         }
     }

@@ -75,8 +75,8 @@ pub mod stragglers {
     /// While so many wait for rows, it is half that lease, or the second number times the median silence.
     pub const BACKLOG: usize = 8;
     pub const MEDIAN_SILENCES: u32 = 2;
-    /// But not for a process that has been passed so often since its last commit.
-    pub const PASSES_IN_A_ROW: u8 = 6;
+    /// But not for a process of which so many writers have been passed, and not heard of again.
+    pub const MOST_UNHEARD: usize = 4;
     /// Each silence moves the median by this fraction of itself.
     pub const MEDIAN_STEPS: u32 = 64;
     /// No more than so many commits are saved up to pay for passing.

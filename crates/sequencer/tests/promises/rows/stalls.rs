@@ -220,7 +220,11 @@ fn beside_a_backlog_even_retries_are_passed_but_a_slow_writer_still_gets_through
     }
     let awaited = [0, 1, 2, 3].map(|losses| is_awaited_by_crowd(&mut db, 20, losses, 3 * LEASE));
     assert_eq!(awaited, [false, false, false, true]);
-    // Each attempt comes on a new connection of one process, and so says nothing of the others.
-    let attempts = (1..20).find(|_| is_awaited_by_crowd(&mut db, 21, 0, 8 * LEASE));
-    assert!(attempts.is_some_and(|it| (7..=10).contains(&it)), "{attempts:?}");
+    // Each attempt comes on a new connection of a process whose other thread keeps committing.
+    let attempts = (1..20).find(|connection| {
+        assert_eq!(db.commit(21, db.increment(1)), Committed);
+        db.flush();
+        is_awaited_by_crowd(&mut db, 21 | connection << 16, 0, 8 * LEASE)
+    });
+    assert!(attempts.is_some_and(|it| (5..=8).contains(&it)), "{attempts:?}");
 }
