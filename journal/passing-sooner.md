@@ -43,6 +43,8 @@ One more tick should cost nothing, so that row shows the noise: about a seventh.
 - The time limit is at least twice the median silence, so that an application whose steps are all slow is not passed again and again. That was not in the trial.
 - A slow writer must still get through. Its fourth attempt is never passed. A retry on a new connection does not say that it is one. So a process is treated as in calm once four of its writers have been passed and not heard of again,
   and so is a process that has not yet committed. [The first form](bugs/slow-retries-on-new-connections-starve.md) of that let such a writer starve.
+- While 128 or more stand in line, a writer has the database to itself after eight losses, and not four. It first waits for all who are inside, which takes seconds. In the model one run in six fell from 2,300 commits a second
+  to between 350 and 1,200 for that, and the fleet's trace showed that wait too. Discounting only the losses to haste, or those by silence, did not cure it. This came after the runs on 500 machines.
 
 `beside_a_backlog_even_retries_are_passed_but_a_slow_writer_still_gets_through` tests those.
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use pagefold_protocol::transaction::WriterHints;
 
 use super::lock_table::{Lock, Mode, Resource};
+use super::tuning::exclusive::LOSSES_BESIDE_LONG_LINES;
 use super::tuning::exclusive::{DRAIN, FIRST_MOMENT, LONGEST_DRAIN, UPGRADE_HEAD_START};
 use super::tuning::protection::LOSSES_OF_THE_STARVED;
 use super::writer::Wait;
@@ -48,7 +49,9 @@ impl Scheduler {
     /// A transaction that means to write is beginning.
     pub fn begin(&mut self, id: WriterId, WriterHints { alone, losses, .. }: WriterHints, now: Instant) {
         // With no leases, losing earns nothing. But a client before version 4 has no other way to ask for the lock.
-        let is_alone = alone && (losses == 0 || !self.lease.is_zero());
+        // It would first wait for all who are inside, while nobody else comes in.
+        let is_too_soon = self.are_lines_long() && LOSSES_BESIDE_LONG_LINES.contains(&losses);
+        let is_alone = alone && !is_too_soon && (losses == 0 || !self.lease.is_zero());
         self.start_afresh(id, now);
         self.join_entry_queue(id, if is_alone { Entry::Alone } else { Entry::Shared }, losses, now);
     }

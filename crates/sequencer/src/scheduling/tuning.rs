@@ -198,6 +198,9 @@ pub mod ids {
 pub mod exclusive {
     use super::Duration;
 
+    /// A client asks for it after four losses. While the lines are long, that takes eight (journal/passing-sooner.md).
+    pub const LOSSES_BESIDE_LONG_LINES: std::ops::Range<u8> = 4..8;
+
     /// How long one who wants it waits for the next of those inside to commit, and for all of them. Whoever is still
     /// inside after that is likely to lose.
     pub const DRAIN: Duration = Duration::from_millis(500);
