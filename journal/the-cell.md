@@ -61,3 +61,42 @@ These are f55e6207, on the same machines and the same quick owner.
 | `cargo build --release` | 5,863 | 120; 696 | 1,055; 803 | 37 |
 
 It saves clients a sixth. The choice of owner matters far more.
+
+## What each change gained there
+
+Servers had to be restarted for most pairs, and hosts' theft then changed more than the code did. Only settings that took turns within one run gave clear answers.
+
+| change | with it | without | verdict |
+| --- | --- | --- | --- |
+| [A second write of the log under way](the-logs-write.md) | 30 to 35 ms in the log | 24 | deleted in fcf1c5ee |
+| [Pressing writes](the-logs-write.md), in 116 pairs | 15.3 ms | 20.6 | kept |
+| [Kept places](spacing-of-ids.md), at 8,850 | 1,386 commits a second | 1,396 | deleted, with leads |
+| [Passing stragglers sooner](passing-sooner.md) | 1,827 to 2,462 | 1,363 to 1,842 | kept |
+| [Summed reports](packets.md) | a median write of 98 ms | 98 | kept, for its fewer packets |
+| [Fewer moves after a restart](bugs/moves-bring-about-moves.md), and relays that come back together | none of five restarts fell behind | three of six | kept |
+| OSDs and gateways that give way | the reactor waited 0.2 ms for a core | 0.2 | deleted |
+
+**Not paired on real machines:** the open line, the intake's new count, a relay's wider gap, shares and rests of relays, the move to a faster processor, and [the rules for busy rows](busy-rows.md). They rest on models and counts.
+
+## Where it stands
+
+This was a third cell of 36 machines, with the same load. The first seven rows are of 4d0e3eee, and the last three of a2b2764e. All databases passed their checks after the seventh, as those of the first cell had.
+
+| the owner | offered | served | aborts | writes: p50; p99, ms | for earlier ids, ms | most stolen from applications |
+| --- | --: | --: | --: | --- | --: | --- |
+| the planner's choice | 5,900 | 5,884 | 0.5% | 64; 281 | 12 | 19, 15% |
+| a quick one, by hand | 5,900 | 5,904 | 8.0% | **401; 8,225** | 74 | 49, 16% |
+| a middling one, by hand | 5,900 | **5,628** | 28% | **1,704; 25,428** | 124 | 59, 16% |
+| a slow one that lost 33%, by hand | 5,900 | **4,399** | 62% | **4,751; 34,341** | 160 | 34, 27% |
+| the slow one | 8,850 | **5,385** | 57% | 3,473; 30,671 | 93 | 46, 29% |
+| the middling one | 8,850 | **6,947** | 43% | 3,080; 25,428 | 75 | 53, 25% |
+| the quick one | 8,850 | **8,344** | 19% | 1,573; 17,433 | 60 | 23, 19% |
+| the quick one, left to the planner, after a restart | 5,900 | 5,883 | 3.1% | 94; **1,278** | 38 | 63, 15% |
+| the same again | 5,900 | 5,896 | 3.6% | 82; **1,040** | 31 | 60, 9% |
+| the same | 8,850 | **6,164** | 51% | 2,834; 29,491 | 85 | 59, 42% |
+
+**Both targets for the cell are missed.** The worst of three owners was to give writes a median of 0.1 s and a p99 of 0.5 s, and to carry 8,850. Only the planner's own choice met the first, and only while no application machine lost over a fifth.
+The runs by hand began some 40 s after their move, and two of those owners still had 15 other databases.
+
+**What stands in the way** is the wait for earlier ids, which follows the most robbed application machine, and then the cell's processors. At 8,850 its 13 servers are 75 to 80% busy before any theft, and a quarter of that is the tunnel.
+A machine that loses 60% of its time has a twentieth of this cell's load, and so makes the p99 by itself.

@@ -92,4 +92,4 @@ A rack was cut off, its programs were killed, and 45 s later the links and the p
 | Its owner's two cores are 74% busy. | 4,700 packets a second each way | Fewer relays, on machines of their own |
 | Robbed application machines fall behind by themselves. | Three of 150, even at 55,000 | Less than 1.17 ms of a client's time for a transaction |
 
-The three cells took about 100 core-hours, and the two fleets 880.
+The three cells took about 110 core-hours, and the two fleets 880.

@@ -10,4 +10,4 @@
 
 **Test.** `beside_a_backlog_even_retries_are_passed_but_a_slow_writer_still_gets_through`, in `crates/sequencer`.
 
-**Cost.** The first such transaction of a process takes up to eight attempts. A process that gives up after a loss is no longer passed in haste.
+**Cost.** The tester's transaction now takes seven or eight attempts, which is twice as many as under 0.2.0. A process that gives up after a loss is no longer passed in haste.
