@@ -58,3 +58,24 @@ But the model had promised half as much again from spacing on real machines, whi
 
 Newcomers were let in while any line had a vacancy, four in each tick, and the limit stayed where that had put it. With this much passing there nearly always is one. After a surge on the fleet 8,000 writers were inside, and the rate fell to a few hundred.
 Now the room lasts for one tick, and only while a line stands at its vacancy. `a_vacancy_in_a_line_of_ids_lets_newcomers_in` has that case. Leads and a writer that took the whole database had a part in that surge too, and it has not been repeated.
+
+## On one machine, beside 0.2.0
+
+These are 67125d3 and 4d0e3eee, built with `cargo build --release`, in three runs each and in turn, on a quiet machine of 32 cores.
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| the stand-in `load/robbed_holders_stop_the_line`: commits a second, of 879 | 252 to 337 | 862 to 875 |
+| its writes' p99 as the theft ends, s | 16 to 19 | 0.5 to 1.3 |
+| at 1.6 times the load, of 1,406 | 341 to 429 | 1,388 to 1,422 |
+| that p99, which the script wants under 4 s | 18 to 19 | **5.2, 4.1,** 1.0 |
+| varying numbers of ids | 3,130 to 3,749 | 3,056 to 3,760 |
+| orders with rollbacks | 330 to 346 | 320 to 348 |
+| `hot`, with 200 processes | 10,607, 10,344, 10,594 | **10,455, 9,860, 9,679** |
+| the same with `AUTOINCREMENT` | 8,603, 8,773, 8,412 | **8,249, 7,128, 8,053** |
+| a lone writer | 107, 106, 95 | **100, 95, 90** |
+
+The stand-in's calm tail was cut from 12 s to 4. **`hot` was slower in all nine pairs, by 7 to 10% at the median, and we have not found why.** The newer build's runs also waited longer for their host.
+d023cb0e had been no slower than 0.2.0, on a busy host. A lone writer meets none of the scheduler's rules, so look first at the client's and the log's changes since then.
+
+`scripts/bench-shapes` ran beside those. Writers [beside readers](readers-and-writers.md) made 1.8 to 19 times as many commits in six shapes, and the ranges of the other four overlapped.

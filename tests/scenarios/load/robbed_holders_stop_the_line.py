@@ -1,13 +1,9 @@
 #!/usr/bin/python3
-"""While time is stolen from some applications and relays, a busy database with exact ids serves under half of its writes.
+"""While time is stolen from some applications and relays, a busy database with exact ids still serves its writes.
 
 This is the busiest database of journal/the-large-run.md on one machine: its owner, six relays, etcd, and 60 processes that also
 write a small database. Every link has a round trip of 2.3 ms, and a write of the log takes about 14. All applications stop for
 2 s, and then a fifth of the time is stolen for 22 s. It wants a release build with pagefold-bench, and six idle cores.
-
-Cause: a booking keeps its slots while it waits for the holders of all earlier ids, and few of those may be passed
-(sequencer/src/scheduling/stragglers.rs). And the rules that keep newcomers out of the line give ids to those who have queued,
-who are more often frozen (rowid_allocations/counts.rs and window.rs).
 
 Control: the same stop of 2 s, and no theft.
 """
